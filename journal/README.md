@@ -104,6 +104,7 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [Room for operators](connection-room.md)
 - [What a person sees is what is sent](console-input.md)
 - [Dating changes](dating-changes.md)
+- [One way to date a FIX request](dating-fix-requests.md)
 - [How the command line dates a change](dating-commands.md)
 - [Exports by a cursor](exports-by-cursor.md)
 - [Final answers over FIX: an epoch for each Logon](fix-epochs.md)

@@ -50,6 +50,10 @@ public final class ReadClock {
      * @param resent they are a connection's first since the machine may have been frozen, so even the kernel may have got them late
      */
     public record Span(long earliestNs, long latestNs, boolean resent) {
+        public long micros() {
+            return (latestNs - earliestNs) / 1_000;
+        }
+
         /** Whether the bytes may have waited for the router. */
         public boolean heldAt(long readNs) {
             return readNs - earliestNs >= STALL_NS;

@@ -4,8 +4,6 @@ import io.crossvenue.api.fix.report.Answers;
 import io.crossvenue.api.fix.report.ReportedOrder;
 import io.crossvenue.api.fix.request.ApplicationRequest;
 import io.crossvenue.api.fix.request.Origin;
-import io.crossvenue.api.fix.session.AcceptorSession;
-import io.crossvenue.api.fix.session.TraderClock;
 import io.crossvenue.core.ChangeDate;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.order.Amendment;
@@ -18,11 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A cancel or a replacement, as one session received it.
- *
- * @param date when it was first sent, as far as the message tells
  */
-record ChangeRequest(
-        SessionContext sessionContext, ApplicationRequest.Change message, ChangeDate date, long arrivedMicros) {
+record ChangeRequest(SessionContext sessionContext, ApplicationRequest.Change message, RequestDates.Sending sending) {
     /** More than two routers' readings of the cluster's clock differ by. */
     static final long CLOCKS_MICROS = 100_000;
 
@@ -34,27 +29,8 @@ record ChangeRequest(
         return sessionContext.front().shardOf(message.target().symbol());
     }
 
-    /**
-     * Its date as it is stored. A message that seems old may instead come from a clock that has been set back, so its date
-     * runs up to its arrival, unless that clock shows otherwise. Ask as soon as it has come.
-     */
-    CompletableFuture<ChangeDate> timed() {
-        AcceptorSession session = sessionContext.calls().tasks().session();
-        if (origin().replayed()) {
-            return CompletableFuture.completedFuture(date);
-        } else if (arrivedMicros - date.latestMicros() <= TraderClock.LATE_MICROS
-                || session.traderClock().staysBehind(arrivedMicros)) {
-            return CompletableFuture.completedFuture(through(arrivedMicros));
-        }
-        long sentMicros = origin().firstSentMicros() + session.traderClock().tickMicros();
-        return session.clockProbe()
-                .aheadMicros()
-                .thenApply(ahead -> through(ahead.isPresent() ? sentMicros + ahead.getAsLong() : arrivedMicros));
-    }
-
-    private ChangeDate through(long micros) {
-        long latestMicros = Math.max(date.latestMicros(), Math.min(micros, arrivedMicros));
-        return new ChangeDate(date.earliestMicros(), latestMicros, date.source(), date.sequence());
+    private ChangeDate date() {
+        return sending.stated();
     }
 
     /** A ClOrdID that named no order can be given to one later, and a replay or a held-up message must not reach that order. If a later Logon has only sent this request's own order again, it sends this request again too. */
@@ -79,7 +55,7 @@ record ChangeRequest(
                 .map(Amendment::id)
                 .toList()
                 .indexOf(message.target().clOrdId());
-        boolean ownName = order.amendedAt().sharesSourceWith(date)
+        boolean ownName = order.amendedAt().sharesSourceWith(date())
                 || (amendment < 0
                         && entry != null
                         && sessionContext.finder().epoch().logon().equals(entry.enteredBy()));
@@ -93,7 +69,7 @@ record ChangeRequest(
                         .mapToLong(OrderStep::atMicros)
                         .findFirst()
                         .orElse(order.updatedAtMicros());
-        return namedMicros + CLOCKS_MICROS > date.earliestMicros();
+        return namedMicros + CLOCKS_MICROS > date().earliestMicros();
     }
 
     /** The order that a cancel has found, unless the cancel is in doubt and a later Logon is there to send it again. */
@@ -107,9 +83,9 @@ record ChangeRequest(
     private boolean precedes(Order order) {
         FixOrigin entry = order.submitted().options().fix();
         return entry == null
-                ? date.latestMicros() + CLOCKS_MICROS < order.createdAtMicros()
+                ? date().latestMicros() + CLOCKS_MICROS < order.createdAtMicros()
                 : origin().staleAtMicros() < entry.staleAtMicros()
-                        && date.earliestMicros() < order.createdAtMicros() + CLOCKS_MICROS;
+                        && date().earliestMicros() < order.createdAtMicros() + CLOCKS_MICROS;
     }
 
     void lookUp(Subject subject, Consumer<Order> found, Consumer<Refusal> refused) {

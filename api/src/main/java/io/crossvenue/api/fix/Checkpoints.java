@@ -25,6 +25,7 @@ final class Checkpoints {
     /** Stands for a message whose replay could change nothing. */
     static final long NO_MESSAGE = 0;
 
+    private static final String TAKEN_OVER = "another Logon has taken over this SenderCompID; log on again";
     private static final long CONFIRM_AFTER_NS = TimeUnit.SECONDS.toNanos(2);
     private static final long CONFIRM_WAIT_NS = TimeUnit.SECONDS.toNanos(30);
 
@@ -68,6 +69,8 @@ final class Checkpoints {
     private boolean leftToAReplay;
     /** Another connection has the session, so nothing more of this one is saved. */
     private boolean displaced;
+
+    private boolean takenOver;
 
     private boolean traderHasOtherEngines;
 
@@ -292,7 +295,7 @@ final class Checkpoints {
             refusalsWaiting.remove(number);
             refusingSaved |= saved && recoversItself;
             if (displaced && !recoversItself) {
-                session.end("another Logon has taken over this SenderCompID; log on again");
+                session.end(TAKEN_OVER);
             }
             tasks.run(saved ? tell : otherwise);
         });
@@ -301,6 +304,18 @@ final class Checkpoints {
     void saved(Front.SavedSessions answer) {
         displaced |= answer.displaced().contains(connection);
         traderHasOtherEngines |= answer.notAlone().contains(connection);
+        takenOver |= answer.takenOver().contains(connection);
+    }
+
+    /**
+     * Whether an order or a replacement must be dropped, since its shard may not yet know of the Logon that has taken over.
+     * The session then ends, but only after this turn, so that the cancels which came with it are carried out.
+     */
+    boolean endsForATakeover() {
+        if (takenOver) {
+            tasks.soon(() -> session.end(TAKEN_OVER));
+        }
+        return takenOver;
     }
 
     /** Whether another SenderCompID of the trader's had logged on by the last save. */

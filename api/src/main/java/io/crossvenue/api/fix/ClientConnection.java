@@ -2,6 +2,7 @@ package io.crossvenue.api.fix;
 
 import io.crossvenue.api.ApiThread;
 import io.crossvenue.api.CutOff;
+import io.crossvenue.api.ReadClock;
 import io.crossvenue.api.fix.request.ApplicationRequest;
 import io.crossvenue.api.fix.session.AcceptorSession;
 import io.crossvenue.api.fix.session.Inbound;
@@ -63,8 +64,14 @@ final class ClientConnection implements SessionApplication {
         this.counts = counts;
         this.id = id;
         this.left = left;
+        ReadClock.Line line = apiThread.readClock().line();
         session = new AcceptorSession(
-                apiThread.loop(), new SessionClock(front::clockMicros, front::latestClockMicros), this);
+                apiThread.loop(),
+                new SessionClock(
+                        front::clockMicros,
+                        front::latestClockMicros,
+                        () -> line.read().micros()),
+                this);
         tasks = new SessionTasks(host, apiThread.loop(), session);
         evict = () -> apiThread.loop().execute(() -> session.close("it had not logged on, and its place was needed"));
     }

@@ -25,6 +25,11 @@ final class LogonEpoch {
         return new FixOrigin.SessionLogon(current.session().senderCompId(), current.logon());
     }
 
+    /** It leaves the earlier Logons' calls behind, and none of this connection's. */
+    SessionEpoch first() {
+        return new SessionEpoch(current.session(), current.logon(), 0);
+    }
+
     /** Makes a call whose answer must hold against all of the session's earlier calls. */
     <T> CompletableFuture<T> callAfterAll(Function<SessionEpoch, CompletableFuture<T>> call) {
         if (inDoubt) {

@@ -18,6 +18,7 @@ import io.crossvenue.router.call.Timing;
 import io.crossvenue.router.front.Front;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,10 +55,11 @@ final class MassCancels {
             OrderSelection orders,
             RequestName name,
             TokenRange behind,
-            ChangeDate date,
+            long source,
+            CompletableFuture<ChangeDate> date,
             Runnable answered) {
         Series series() {
-            return new Series(date.source(), orders);
+            return new Series(source, orders);
         }
     }
 
@@ -89,8 +91,12 @@ final class MassCancels {
                         + '\1'
                         + request.fields().transactMicros()),
                 origin.resent());
+        RequestDates.Sending sending = session.dates().next(origin);
+        TokenRange spared = sending.precedesNewRequests()
+                ? new TokenRange(session.finder().own().firstToken(), behind.last())
+                : behind;
         Pending cancel = new Pending(
-                session, request, orders, name, behind, session.dates().next(origin), answered);
+                session, request, orders, name, spared, sending.stated().source(), sending.ofMassCancel(), answered);
         byTrader.merge(orders.trader(), 1, Integer::sum);
         // One with PossResend may be the copy of an old cancel, and then stops nothing more. A replay keeps their
         // order.
@@ -102,10 +108,12 @@ final class MassCancels {
 
     @SuppressWarnings("FutureReturnValueIgnored")
     private void attempt(Pending cancel) {
-        front.cancelAll(cancel.orders, cancel.name, cancel.behind, Timing.NONE.dated(cancel.date))
+        Timing timing = Timing.NONE.in(cancel.session.finder().epoch().first());
+        cancel.date
+                .thenCompose(date -> front.cancelAll(cancel.orders, cancel.name, cancel.behind, timing.dated(date)))
                 .whenComplete((saved, failure) -> {
                     Refusal refusal = failure == null ? null : ClusterRequests.refusalIn(failure);
-                    if (refusal != null && ClusterRequests.passing(refusal)) {
+                    if (refusal != null && ClusterRequests.passing(refusal) && refusal.code() != RefusalCode.HELD_UP) {
                         repeats.later(cancel.orders.trader(), ClusterRequests.RETRY_NS, () -> repeatOrGiveUp(cancel));
                     } else {
                         finish(

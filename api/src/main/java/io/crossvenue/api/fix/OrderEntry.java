@@ -58,7 +58,7 @@ final class OrderEntry {
                 origin.staleAtMicros(),
                 origin.address().fields(),
                 sessionContext.finder().epoch().logon());
-        date = sessionContext.dates().next(origin);
+        date = sessionContext.dates().next(origin).ofOrder();
         inDoubt = origin.resent();
     }
 
@@ -129,6 +129,9 @@ final class OrderEntry {
     }
 
     private void submit(Terms terms) {
+        if (sessionContext.checkpoints().endsForATakeover()) {
+            return;
+        }
         Front front = sessionContext.front();
         LogonEpoch epoch = sessionContext.finder().epoch();
         sessionContext

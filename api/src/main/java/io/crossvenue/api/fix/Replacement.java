@@ -70,6 +70,9 @@ final class Replacement {
             refuse(reported, refusal);
             return;
         }
+        if (sessionContext.checkpoints().endsForATakeover()) {
+            return;
+        }
         Timing timing = new Timing(dateAfter(order), lapsesMicros(), true, 0, null, origin.resent());
         sessionContext
                 .calls()

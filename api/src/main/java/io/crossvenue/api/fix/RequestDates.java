@@ -1,35 +1,139 @@
 package io.crossvenue.api.fix;
 
+import static io.crossvenue.api.fix.session.TraderClock.LATE_MICROS;
+
 import io.crossvenue.api.ReadClock;
 import io.crossvenue.api.fix.request.Origin;
+import io.crossvenue.api.fix.session.ClockProbe;
 import io.crossvenue.api.fix.session.TraderClock;
 import io.crossvenue.core.ChangeDate;
+import java.util.concurrent.CompletableFuture;
 
-/** Dates one connection's new orders and mass cancels, so that a leader can tell which came first. Call it in the order of the messages. */
+/**
+ * Dates one connection's requests, so that a leader can tell where they stand to other senders'. A message that seems old
+ * was held up, or else comes from a clock that has been set back. So its date runs from what its clock says to its arrival,
+ * until a reading of that clock narrows it.
+ */
 final class RequestDates {
-    private final ReadClock.Line line;
-    private final TraderClock traderClock;
-    private long latestMicros;
+    /** Added to the place of each request that is no copy of one from before the connection's first new one. */
+    private static final long NEW_PLACES = 1L << 50;
 
-    RequestDates(ReadClock.Line line, TraderClock traderClock) {
+    private final ReadClock.Line line;
+    private final TraderClock clock;
+    private final ClockProbe probe;
+
+    /** When the first request that is not marked as resent was sent, by the trader's clock; 0 until then. */
+    private long firstNewMicros;
+
+    /** No order so far is dated from a later time. */
+    private long ordersMicros;
+
+    /** The same, for the copies of old orders. */
+    private long oldOrdersMicros;
+
+    RequestDates(ReadClock.Line line, TraderClock clock, ClockProbe probe) {
         this.line = line;
-        this.traderClock = traderClock;
+        this.clock = clock;
+        this.probe = probe;
     }
 
-    /**
-     * A new message is dated by its arrival, which the trader's clock narrows down after a stall. That clock may be coarse or
-     * have been set back, so only a resent message goes by it alone. No request is dated before an earlier one.
-     */
-    ChangeDate next(Origin request) {
-        ChangeDate arrived = line.next().date();
-        ChangeDate sent = new ChangeDate(
-                traderClock.earliestAt(request.decidedMicros()),
-                traderClock.latestAt(request.decidedMicros()),
-                arrived.source(),
-                arrived.sequence());
-        ChangeDate date = (request.resent() ? sent : sent.noEarlierThan(arrived.earliestMicros()))
-                .noLaterThan(arrived.latestMicros());
-        latestMicros = Math.max(latestMicros, date.latestMicros());
-        return new ChangeDate(date.earliestMicros(), latestMicros, date.source(), date.sequence());
+    /** Call it in the order of the messages, and ask the result for its date at once. */
+    Sending next(Origin request) {
+        if (firstNewMicros == 0 && !request.resent()) {
+            firstNewMicros = request.firstSentMicros();
+        }
+        return new Sending(request, line.next().date());
+    }
+
+    /** When one request was first sent. */
+    final class Sending {
+        private final long sentMicros;
+        private final ChangeDate arrived;
+        private final ChangeDate stated;
+
+        /** It tells of an earlier sending, so its arrival says little. */
+        private final boolean copy;
+
+        private final boolean old;
+
+        private Sending(Origin request, ChangeDate arrived) {
+            this.arrived = arrived;
+            sentMicros = request.decidedMicros();
+            boolean backdated = sentMicros < request.firstSentMicros();
+            copy = backdated || request.replayed();
+            old = firstNewMicros == 0 || (backdated && sentMicros < firstNewMicros);
+            stated = span(clock.earliestAt(sentMicros), clock.latestAt(sentMicros));
+        }
+
+        /** By the trader's clock alone. */
+        ChangeDate stated() {
+            return stated;
+        }
+
+        /** Whether it comes before every request that this connection has sent, or will send, for the first time. */
+        boolean precedesNewRequests() {
+            return old;
+        }
+
+        /** An order waits for no reading of the clock, since it can be refused in doubt. The next ones gain from that reading. */
+        @SuppressWarnings("FutureReturnValueIgnored")
+        ChangeDate ofOrder() {
+            if (!copy && clock.staysBehind(arrived.latestMicros())) {
+                probe.aheadMicros();
+            }
+            boolean prompt = !copy && arrived.earliestMicros() - stated.earliestMicros() <= LATE_MICROS;
+            ChangeDate date = widest().noEarlierThan(prompt ? arrived.earliestMicros() : 0);
+            ordersMicros = Math.max(ordersMicros, date.earliestMicros());
+            oldOrdersMicros = Math.max(oldOrdersMicros, old ? date.earliestMicros() : 0);
+            return date;
+        }
+
+        /** It follows the orders before it on the connection. A copy may not, if one of those has lost its first time. */
+        CompletableFuture<ChangeDate> ofMassCancel() {
+            long afterMicros = old ? oldOrdersMicros : ordersMicros;
+            long earliestMicros = copy ? 0 : Math.max(afterMicros, seemsOld() ? 0 : arrived.earliestMicros());
+            return narrowed()
+                    .thenApply(date -> span(date.earliestMicros(), Math.max(date.latestMicros(), afterMicros))
+                            .noEarlierThan(earliestMicros));
+        }
+
+        /** A date that is vague waits a little for a reading of the trader's clock. */
+        @SuppressWarnings("FutureReturnValueIgnored")
+        CompletableFuture<ChangeDate> narrowed() {
+            ChangeDate widest = widest();
+            if (widest.latestMicros() - widest.earliestMicros() <= LATE_MICROS + 2 * clock.tickMicros()) {
+                return CompletableFuture.completedFuture(widest);
+            } else if (!copy && clock.staysBehind(arrived.latestMicros())) {
+                probe.aheadMicros();
+                return CompletableFuture.completedFuture(widest);
+            }
+            return probe.aheadMicros().thenApply(ahead -> ahead.isPresent() ? narrowedBy(ahead.getAsLong()) : widest);
+        }
+
+        /** A clock that was set meanwhile may have been set before the message or after it. */
+        private ChangeDate narrowedBy(long aheadMicros) {
+            long earliestMicros = clock.earliestAt(sentMicros);
+            long latestMicros = copy ? clock.latestAt(sentMicros) : sentMicros + clock.tickMicros() + aheadMicros;
+            if (latestMicros + LATE_MICROS < stated.earliestMicros()) {
+                return stated;
+            }
+            boolean setBack = earliestMicros > stated.latestMicros();
+            return span(setBack ? 0 : Math.min(earliestMicros, latestMicros), latestMicros)
+                    .noEarlierThan(stated.earliestMicros());
+        }
+
+        private boolean seemsOld() {
+            return arrived.earliestMicros() - stated.latestMicros() > LATE_MICROS;
+        }
+
+        private ChangeDate widest() {
+            return copy ? stated : span(stated.earliestMicros(), arrived.latestMicros());
+        }
+
+        private ChangeDate span(long earliestMicros, long latestMicros) {
+            long place = arrived.sequence() + (old ? 0 : NEW_PLACES);
+            return new ChangeDate(earliestMicros, latestMicros, arrived.source(), place)
+                    .noLaterThan(arrived.latestMicros());
+        }
     }
 }

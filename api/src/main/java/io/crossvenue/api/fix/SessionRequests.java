@@ -4,7 +4,6 @@ import io.crossvenue.api.fix.OrderNames.Given;
 import io.crossvenue.api.fix.report.Answers;
 import io.crossvenue.api.fix.request.ApplicationRequest;
 import io.crossvenue.api.fix.request.OrderTarget;
-import io.crossvenue.api.fix.session.TraderClock;
 import io.crossvenue.core.ChangeDate;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.order.OrderKey;
@@ -27,20 +26,17 @@ final class SessionRequests {
     private final SessionContext sessionContext;
     private final RequestSlots requests;
     private final OrderNames names;
-    private final long connection;
     private final Map<OrderRef, Deque<OrderEntry>> entries = new HashMap<>();
     /** Oldest first. */
     private final Set<LeftCancels.Cancel> cancels = new LinkedHashSet<>();
 
     private long lastToken;
-    private long changes;
     /** Unanswered orders that may have been sent before. */
     private int resentOrders;
 
-    SessionRequests(SessionTasks tasks, SessionContext sessionContext, long connection) {
+    SessionRequests(SessionTasks tasks, SessionContext sessionContext) {
         this.tasks = tasks;
         this.sessionContext = sessionContext;
-        this.connection = connection;
         lastToken = sessionContext.finder().own().firstToken();
         requests = new RequestSlots(tasks);
         names = new OrderNames(sessionContext.finder(), sessionContext.reportedOrders(), tasks.session());
@@ -142,7 +138,7 @@ final class SessionRequests {
         OrderKey own = sessionContext.ownKey(replace);
         ChangeRequest change = received(replace);
         Given about = trace(replace.target(), replace.origin().sequence());
-        CompletableFuture<ChangeDate> timed = change.timed();
+        CompletableFuture<ChangeDate> timed = change.sending().narrowed();
         requests.takeReplacement(
                 own,
                 about.subject(),
@@ -199,12 +195,7 @@ final class SessionRequests {
     }
 
     private ChangeRequest received(ApplicationRequest.Change message) {
-        TraderClock clock = tasks.session().traderClock();
-        long sentMicros = message.origin().firstSentMicros();
-        ChangeDate date = new ChangeDate(
-                clock.earliestAt(sentMicros), clock.latestAt(sentMicros), connection >>> 1 | 1, ++changes);
-        long nowMicros = sessionContext.front().clockMicros();
-        return new ChangeRequest(sessionContext, message, date.noLaterThan(nowMicros), nowMicros);
+        return new ChangeRequest(sessionContext, message, sessionContext.dates().next(message.origin()));
     }
 
     private Given trace(OrderTarget target, long sequence) {

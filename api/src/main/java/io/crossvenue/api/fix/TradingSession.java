@@ -109,9 +109,10 @@ final class TradingSession implements Front.StreamListener {
                 new OrderFinder(front, viewer, new LogonEpoch(epoch, superseded), own),
                 new RequestDates(
                         connections.apiThread.readClock().line(),
-                        tasks.session().traderClock()),
+                        tasks.session().traderClock(),
+                        tasks.session().clockProbe()),
                 logon.lease() == null ? "" : senderCompId);
-        requests = new SessionRequests(tasks, sessionContext, connection);
+        requests = new SessionRequests(tasks, sessionContext);
         subscription = front.stream(dropCopy ? "" : trader.name(), from, this);
     }
 

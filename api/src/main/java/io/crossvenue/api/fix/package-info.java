@@ -11,7 +11,8 @@
  * hold, such as an id given over HTTP, always travels as UTF-8.
  *
  * <p>After a second Logon has taken a session over, any request but a cancel may get the first connection logged out.
- * That connection can cancel the second one's orders only by OrderID.
+ * That connection can cancel the second one's orders only by OrderID. The Logon is answered once every shard knows of
+ * it, or after 2 s. A shard that was away hears of it on its return, and in any case before a mass cancel is confirmed.
  *
  * <p>A first Logon at a router that has not heard from a shard since it started gets all the trader's kept orders on
  * that shard once it is back, with PossResend = Y.
@@ -39,8 +40,11 @@
  * still Pending New is then not tried again.
  *
  * <p>If SendingTime has no milliseconds, or OrigClOrdID does not name the last amendment, a replacement can be refused
- * within 2 s of an amendment from elsewhere, or just after the engine's clock is set back. A replacement that seems
- * over 50 ms old can wait half a second for the answer to a TestRequest, which shows whether it is.
+ * within 2 s of an amendment from elsewhere, or just after the engine's clock is set back. A replacement or a mass
+ * cancel that seems over 50 ms old can wait half a second for the answer to a TestRequest, which shows whether it is.
+ *
+ * <p>A resent order or mass cancel whose TransactTime is from before the connection's first new request counts as sent
+ * before all of that connection's new requests.
  *
  * <h2>Unknown ClOrdIDs</h2>
  *

@@ -17,6 +17,7 @@ final class Bench {
     private static final Address ADDRESS = new Address("router", 1);
 
     final World world = new World(1);
+    final VirtualHost router;
     final LedgerFront cluster;
     final FixAcceptor acceptor;
 
@@ -24,7 +25,7 @@ final class Bench {
     private final Loop tradersLoop = traders.newLoop("traders");
 
     Bench() {
-        VirtualHost router = world.machine("router").start();
+        router = world.machine("router").start();
         Loop loop = router.newLoop("api");
         cluster = new LedgerFront(loop);
         acceptor = FixAcceptor.start(

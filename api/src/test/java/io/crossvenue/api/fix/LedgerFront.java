@@ -1,12 +1,11 @@
 package io.crossvenue.api.fix;
 
 import io.crossvenue.config.Keys;
-import io.crossvenue.core.ChangeDate;
 import io.crossvenue.core.Refusal;
+import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.cancel.CancelAllBars.RequestName;
 import io.crossvenue.core.cancel.DismissedIds;
 import io.crossvenue.core.cancel.Lease;
-import io.crossvenue.core.cancel.MassCancel;
 import io.crossvenue.core.cancel.OrderSelection;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Desk;
@@ -47,12 +46,15 @@ import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TokenRange;
 import io.crossvenue.core.session.FixSession;
+import io.crossvenue.core.session.FixSessions;
 import io.crossvenue.core.session.SessionEpoch;
 import io.crossvenue.core.session.StreamPosition;
 import io.crossvenue.platform.Loop;
+import io.crossvenue.router.call.Call;
 import io.crossvenue.router.call.LastWord;
 import io.crossvenue.router.call.Timing;
 import io.crossvenue.router.front.Cursor;
+import io.crossvenue.router.shard.leader.CancelReach;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -263,6 +265,7 @@ final class LedgerFront extends UnreliableFront {
             if (changed) {
                 apply(new SessionCommand.RaiseEpoch(timing.epoch()));
                 LastWord lastWord = new LastWord(timing.ageless(), clockMicros());
+                lastWord.checkSubmit(ledger.cancels().cancelAlls(), key, terms);
                 lastWord.checkName(ledger.cancels().ruledOut(), key);
                 apply(untagged(key, terms));
             }
@@ -313,12 +316,14 @@ final class LedgerFront extends UnreliableFront {
     @Override
     public CompletableFuture<?> cancelAll(OrderSelection orders, RequestName name, TokenRange behind, Timing timing) {
         return call(() -> {
-            ChangeDate date = timing.date();
-            MassCancel cancel =
-                    new MassCancel(orders, date.latestMicros() + LastWord.TOLERANCE_MICROS, clockMicros(), behind);
-            apply(new CancelCommand.CancelAll(cancel, date, name));
+            CancelReach reach = CancelReach.of(
+                    ledger, new Call.CancelAll(orders, name, behind), timing.date(), timing.epoch(), clockMicros());
+            apply(reach.command());
             while (ledger.kills().pending()) {
                 apply(new DeskCommand.SweepKills(8));
+            }
+            if (reach.leavesDoubt()) {
+                throw new Refusal(RefusalCode.HELD_UP, "some orders were spared");
             }
             return true;
         });
@@ -415,7 +420,10 @@ final class LedgerFront extends UnreliableFront {
     public CompletableFuture<SavedSessions> saveSessions(List<FixSession> sessions) {
         return sessionCall(() -> {
             apply(new SessionCommand.SaveSessions(sessions));
-            return new SavedSessions(ledger.displaced(sessions), ledger.epochs().notAlone(sessions));
+            return new SavedSessions(
+                    ledger.displaced(sessions),
+                    FixSessions.takenOver(sessions, ledger::session),
+                    ledger.epochs().notAlone(sessions));
         });
     }
 

@@ -173,7 +173,11 @@ class RefusedNameTest extends OneOrderFixture {
         bench.settle();
 
         assertThat(cluster.named("a").isFinal()).isEqualTo(!read);
-        assertThat(cluster.named("b").isFinal()).as("another engine's order").isFalse();
+        assertThat(cluster.all())
+                .as("another engine's order, unless its name was ruled out")
+                .filteredOn(order -> order.key().clientOrderId().equals("b"))
+                .hasSize(read ? 0 : 1)
+                .noneMatch(Order::isFinal);
     }
 
     @Test
@@ -244,8 +248,8 @@ class RefusedNameTest extends OneOrderFixture {
         alice.write(held);
         bench.settle();
 
-        assertThat(cluster.all()).hasSize(2).noneMatch(Order::isFinal);
-        assertThat(cluster.named("b").terms().size()).isEqualTo(100_00);
+        assertThat(cluster.submitted).containsKey("b");
+        assertThat(cluster.all()).containsExactly(cluster.named("a")).noneMatch(Order::isFinal);
         assertThat(size()).isEqualTo(200_00);
     }
 

@@ -151,10 +151,11 @@ class ReusedNameTest extends OneOrderFixture {
         alice.queue("G", replace("d", "41=b", 500));
 
         cancel(alice, "d");
+        assertThat(first.closed).isFalse();
         first.write(held);
         bench.settle();
 
-        assertThat(cluster.submitted).containsKey("b");
+        assertThat(first.closed).as("the held order was read").isTrue();
         assertThat(cluster.all()).containsExactly(cluster.named("a")).noneMatch(Order::isFinal);
     }
 

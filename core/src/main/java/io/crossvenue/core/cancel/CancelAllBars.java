@@ -77,6 +77,18 @@ public final class CancelAllBars {
                 || own.folds.stream().anyMatch(fold -> fold.hasAnyOf(fingerprints));
     }
 
+    /** The date under which this cancel was first saved, or else its own. */
+    public ChangeDate firstDateOf(Bar bar) {
+        OfTrader own = byTrader.get(bar.orders.trader());
+        return own == null
+                ? bar.date
+                : own.bars.stream()
+                        .filter(saved -> saved.isRepeatedBy(bar))
+                        .findFirst()
+                        .orElse(bar)
+                        .date;
+    }
+
     /** Whether a cancel of this date may have been saved and then forgotten, for its age or for the number that followed. */
     public boolean mayHaveForgotten(String trader, ChangeDate date, long nowMicros) {
         OfTrader own = byTrader.get(trader);

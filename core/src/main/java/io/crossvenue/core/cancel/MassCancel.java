@@ -1,8 +1,10 @@
 package io.crossvenue.core.cancel;
 
+import io.crossvenue.core.order.FixOrigin;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.TokenRange;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The orders that a cancel-all or a lapsed lease stops, of those that were open when it was saved. It is stored.
@@ -11,17 +13,45 @@ import io.crossvenue.core.order.TokenRange;
  * {@code sparesAfterMicros}, through {@code sparesThroughMicros}. A date past that is from clocks that have since been set back.
  *
  * @param behind the orders that followed it on its FIX connection, which it spares whatever their dates
+ * @param logon of that connection; null if it did not come over FIX, and up to release 0.5.0
+ * @param resent its engine may have sent it before, on an earlier connection
+ * @param sparesOperators it leaves the closes that operators have entered for its trader
  */
-public record MassCancel(OrderSelection orders, long sparesAfterMicros, long sparesThroughMicros, TokenRange behind) {
+public record MassCancel(
+        OrderSelection orders,
+        long sparesAfterMicros,
+        long sparesThroughMicros,
+        TokenRange behind,
+        FixOrigin.@Nullable SessionLogon logon,
+        boolean resent,
+        boolean sparesOperators) {
     public static MassCancel ofLapsed(Lease.Id lease) {
-        return new MassCancel(OrderSelection.under(lease), 0, 0, TokenRange.NONE);
+        return ofAll(OrderSelection.under(lease));
+    }
+
+    /** It spares none of these. */
+    public static MassCancel ofAll(OrderSelection orders) {
+        return new MassCancel(orders, 0, 0, TokenRange.NONE, null, false, false);
+    }
+
+    public MassCancel sparingAfter(long micros) {
+        return new MassCancel(orders, micros, sparesThroughMicros, behind, logon, resent, sparesOperators);
     }
 
     public boolean covers(Order order) {
+        return orders.covers(order.key(), order.terms()) && follows(order);
+    }
+
+    /** One engine's requests go by their Logons and their places on a connection, and dates decide only the rest. */
+    private boolean follows(Order order) {
+        FixOrigin entry = order.submitted().options().fix();
+        if (behind.has(order) || (entry != null && logon != null && entry.token() != 0 && entry.follows(logon))) {
+            return false;
+        } else if (entry != null && logon != null && !resent && entry.precedes(logon)) {
+            return true;
+        }
         long decidedMicros = order.decidedAtMicros() == 0 ? order.createdAtMicros() : order.decidedAtMicros();
-        return orders.covers(order.key(), order.terms())
-                && (decidedMicros <= sparesAfterMicros || decidedMicros > sparesThroughMicros)
-                && !behind.has(order);
+        return decidedMicros <= sparesAfterMicros || decidedMicros > sparesThroughMicros;
     }
 
     public Stop reason() {

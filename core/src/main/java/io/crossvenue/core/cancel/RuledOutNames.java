@@ -2,6 +2,7 @@ package io.crossvenue.core.cancel;
 
 import io.crossvenue.core.Fingerprint;
 import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.core.session.SessionEpoch;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -54,20 +55,22 @@ public final class RuledOutNames {
 
     /**
      * A request may give an order this name only if it was sent after the time returned, which is 0 if it always may. No
-     * engine's clock is trusted for that, unless the engine was itself the last to be told, and has sent the request anew.
+     * engine's clock is trusted for that, unless it sends the request anew, and has logged on since or was the last to be told.
      *
-     * @param senderCompId null over HTTP
+     * @param sender null over HTTP
      */
-    public long barredThroughMicros(OrderKey name, @Nullable String senderCompId, boolean resent) {
+    public long barredThroughMicros(OrderKey name, @Nullable SessionEpoch sender, boolean resent) {
         if (answers == 0 && mergedByTrader.isEmpty()) {
             return 0;
         }
         Answer merged = mergedByTrader.get(name.trader());
-        long micros = merged == null || wasTold(senderCompId, merged) ? 0 : merged.atMicros;
+        long micros = merged == null || wasTold(sender, merged) ? 0 : merged.atMicros;
         List<Answer> told = byName.getOrDefault(DismissedIds.fingerprint(name), List.of());
         for (Answer answer : told) {
-            if (!wasTold(senderCompId, answer)) {
-                boolean byDate = senderCompId == null || (!resent && wasTold(senderCompId, told.get(told.size() - 1)));
+            if (!wasTold(sender, answer)) {
+                boolean byDate = sender == null
+                        || (!resent
+                                && (sender.logon() > answer.atMicros || wasTold(sender, told.get(told.size() - 1))));
                 micros = Math.max(micros, byDate ? answer.atMicros : ANY_DATE);
             }
         }
@@ -91,8 +94,9 @@ public final class RuledOutNames {
         return Math.abs(atMicros - answer.atMicros) > CancelAllBars.KEPT_MICROS;
     }
 
-    private static boolean wasTold(@Nullable String senderCompId, Answer answer) {
-        return senderCompId != null && answer.engine == Fingerprint.of(senderCompId);
+    private static boolean wasTold(@Nullable SessionEpoch sender, Answer answer) {
+        return sender != null
+                && answer.engine == Fingerprint.of(sender.session().senderCompId());
     }
 
     private void put(Answer answer) {

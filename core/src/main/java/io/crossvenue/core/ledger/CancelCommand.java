@@ -6,18 +6,28 @@ import io.crossvenue.core.cancel.CancelAllBars.RequestName;
 import io.crossvenue.core.cancel.DismissedIds;
 import io.crossvenue.core.cancel.Lease;
 import io.crossvenue.core.cancel.MassCancel;
+import io.crossvenue.core.order.FixOrigin;
 import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.core.session.FixSession;
+import io.crossvenue.core.session.SessionEpoch;
 import java.util.List;
 
 /** The commands that cancel orders, or keep them out, without naming their {@code orderId}. */
 public sealed interface CancelCommand extends Command {
-    /** The open orders are stopped in slices, as for a kill switch. A repeat changes nothing. */
+    /** The open orders are stopped in slices, as for a kill switch. A repeat stops none, but it too keeps out the orders of its engine's earlier Logons. */
     record CancelAll(MassCancel cancel, ChangeDate date, RequestName name) implements CancelCommand {
         @Override
         public boolean applyTo(Ledger ledger, long atMicros) {
             CancelAllBars.Bar bar = new CancelAllBars.Bar(cancel.orders(), date, name);
+            FixOrigin.SessionLogon logon = cancel.logon();
+            boolean raised = logon != null
+                    && ledger.epochs()
+                            .raiseIfLater(new SessionEpoch(
+                                    new FixSession.Id(cancel.orders().trader(), logon.senderCompId()),
+                                    logon.number(),
+                                    0));
             if (ledger.cancels().cancelAlls().has(bar)) {
-                return false;
+                return raised;
             }
             ledger.cancels().cancelAlls().add(bar);
             ledger.sweeper().cancel(cancel);

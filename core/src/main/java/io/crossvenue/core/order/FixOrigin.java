@@ -17,13 +17,20 @@ public record FixOrigin(
         List<Field> routing,
         @Nullable SessionLogon enteredBy) {
     /** One Logon of a SenderCompID. The number rises with each. */
-    public record SessionLogon(String senderCompId, long number) {}
+    public record SessionLogon(String senderCompId, long number) {
+        boolean isBefore(SessionLogon other) {
+            return senderCompId.equals(other.senderCompId) && number < other.number;
+        }
+    }
 
     /** Whether the engine entered this order only after it had left the connection of that Logon. */
     public boolean follows(SessionLogon earlier) {
-        return enteredBy != null
-                && enteredBy.senderCompId().equals(earlier.senderCompId())
-                && enteredBy.number() > earlier.number();
+        return enteredBy != null && earlier.isBefore(enteredBy);
+    }
+
+    /** Whether the engine entered this order on a connection before that of this Logon. */
+    public boolean precedes(SessionLogon later) {
+        return enteredBy != null && enteredBy.isBefore(later);
     }
 
     /** A field, under the tag that it has in a report. */

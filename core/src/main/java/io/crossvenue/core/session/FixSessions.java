@@ -4,6 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** Every trader's FIX sessions, as part of a ledger. */
@@ -69,6 +70,17 @@ public final class FixSessions {
             }
         }
         return true;
+    }
+
+    /** The connections of these saves whose sessions another connection has now. A session that was dropped has none. */
+    public static List<Long> takenOver(List<FixSession> saves, Function<FixSession.Id, FixSession> current) {
+        return saves.stream()
+                .filter(save -> {
+                    long holder = current.apply(save.id()).connection();
+                    return holder != 0 && holder != save.connection();
+                })
+                .map(FixSession::connection)
+                .toList();
     }
 
     /** An empty cursor is that of a session that was told nothing. */

@@ -41,7 +41,14 @@ public final class SessionEpochs {
         SessionEpoch highest = highest(epoch.session());
         if (highest != null && epoch.isBefore(highest)) {
             throw new Refusal(RefusalCode.SUPERSEDED, "another Logon has taken over this SenderCompID");
-        } else if (highest != null && !highest.isBefore(epoch)) {
+        }
+        return raiseIfLater(epoch);
+    }
+
+    /** Returns whether the epoch is later than any that has been seen. */
+    public boolean raiseIfLater(SessionEpoch epoch) {
+        SessionEpoch highest = highest(epoch.session());
+        if (highest != null && !highest.isBefore(epoch)) {
             return false;
         }
         put(epoch);

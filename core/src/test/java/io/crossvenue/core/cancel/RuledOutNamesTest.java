@@ -5,6 +5,8 @@ import static io.crossvenue.core.cancel.RuledOutNames.ANY_DATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.core.session.FixSession;
+import io.crossvenue.core.session.SessionEpoch;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -17,10 +19,11 @@ class RuledOutNamesTest {
     void anAnswerBindsEverySenderButTheEngineThatGotIt() {
         names.add(NAME, "backup", 5);
 
-        assertThat(names.barredThroughMicros(NAME, "backup", true)).isZero();
-        assertThat(names.barredThroughMicros(NAME, "main", false)).isEqualTo(ANY_DATE);
+        assertThat(names.barredThroughMicros(NAME, engine("backup", 1), true)).isZero();
+        assertThat(names.barredThroughMicros(NAME, engine("main", 1), false)).isEqualTo(ANY_DATE);
         assertThat(names.barredThroughMicros(NAME, null, false)).isEqualTo(5);
-        assertThat(names.barredThroughMicros(key("b"), "main", false)).isZero();
+        assertThat(names.barredThroughMicros(key("b"), engine("main", 1), false))
+                .isZero();
     }
 
     @Test
@@ -28,9 +31,9 @@ class RuledOutNamesTest {
         names.add(NAME, "backup", 5);
         names.add(NAME, "main", 9);
 
-        assertThat(names.barredThroughMicros(NAME, "main", false)).isEqualTo(5);
-        assertThat(names.barredThroughMicros(NAME, "main", true)).isEqualTo(ANY_DATE);
-        assertThat(names.barredThroughMicros(NAME, "backup", false)).isEqualTo(ANY_DATE);
+        assertThat(names.barredThroughMicros(NAME, engine("main", 1), false)).isEqualTo(5);
+        assertThat(names.barredThroughMicros(NAME, engine("main", 1), true)).isEqualTo(ANY_DATE);
+        assertThat(names.barredThroughMicros(NAME, engine("backup", 1), false)).isEqualTo(ANY_DATE);
     }
 
     @Test
@@ -42,11 +45,24 @@ class RuledOutNamesTest {
 
         RuledOutNames restored = new RuledOutNames(names.all());
         assertThat(restored.all()).hasSize(ANSWERS_MAX + 1).isEqualTo(names.all());
-        assertThat(restored.barredThroughMicros(NAME, "main", false)).isEqualTo(5);
-        assertThat(restored.barredThroughMicros(NAME, "backup", true)).isZero();
+        assertThat(restored.barredThroughMicros(NAME, engine("main", 1), false)).isEqualTo(5);
+        assertThat(restored.barredThroughMicros(NAME, engine("backup", 1), true))
+                .isZero();
         assertThat(restored.forgetOld(CancelAllBars.KEPT_MICROS)).isFalse();
         assertThat(restored.forgetOld(CancelAllBars.KEPT_MICROS + 7)).isTrue();
         assertThat(restored.all()).isEmpty();
+    }
+
+    @Test
+    void aLaterLogonMaySendAnewButNotAgain() {
+        names.add(NAME, "backup", 5);
+
+        assertThat(names.barredThroughMicros(NAME, engine("main", 6), false)).isEqualTo(5);
+        assertThat(names.barredThroughMicros(NAME, engine("main", 6), true)).isEqualTo(ANY_DATE);
+    }
+
+    private static SessionEpoch engine(String senderCompId, long logonMicros) {
+        return new SessionEpoch(new FixSession.Id("ann", senderCompId), logonMicros, 0);
     }
 
     private static OrderKey key(String id) {

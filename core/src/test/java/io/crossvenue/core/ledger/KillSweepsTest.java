@@ -24,7 +24,6 @@ import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
-import io.crossvenue.core.order.TokenRange;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -196,9 +195,7 @@ class KillSweepsTest {
         ledger.apply(new DeskCommand.SliceKills(true), 0);
         submit("ann", 60_000);
         Command cancel = new CancelCommand.CancelAll(
-                new MassCancel(OrderSelection.allOf("ann"), 0, 0, TokenRange.NONE),
-                new ChangeDate(5, 5, -5, 0),
-                RequestName.NONE);
+                MassCancel.ofAll(OrderSelection.allOf("ann")), new ChangeDate(5, 5, -5, 0), RequestName.NONE);
 
         ledger.apply(cancel, 5);
         ledger.apply(new DeskCommand.SweepKills(8), 5);

@@ -202,6 +202,24 @@ class CancelAllTest {
     }
 
     @Test
+    void aCancelWithAVagueDateEndsWhatItSurelyCoversAndSaysSoEachTime() {
+        routers.rest("before");
+        long stalled = nowMicros();
+        routers.runFor(1_000);
+        routers.rest("in doubt");
+        routers.runFor(1_000);
+        Timing vague = Timing.arrived(stalled, nowMicros(), 1, 1);
+
+        assertThat(code(front -> front.cancelAll(ALL, vague))).isEqualTo(RefusalCode.HELD_UP);
+        long now = nowMicros();
+        assertThat(code(front -> front.cancelAll(ALL, Timing.arrived(now, now, 1, 1))))
+                .isEqualTo(RefusalCode.HELD_UP);
+        routers.runFor(1_000);
+
+        assertThat(open()).containsExactly("in doubt");
+    }
+
+    @Test
     void aShardWithNoLeaderIsNamedAndGetsTheRepeat() {
         routers = Routers.spread(1, 2, 5);
         int here = OrderIds.shardOfContract("C0", 2);

@@ -60,7 +60,7 @@ public sealed interface Call {
     /** Answered as a {@link Cancel} is, or with {@link Notice.Barred} if no order has the key. */
     record CancelOrBar(OrderKey key) implements Call, Write {}
 
-    /** For each shard that may have such orders. Answered with {@link Notice.Saved}. */
+    /** For each shard that may have such orders. Answered with {@link Notice.Saved} or {@link Notice.SparedInDoubt}. */
     record CancelAll(OrderSelection orders, RequestName name, TokenRange behind) implements Call, Write {}
 
     /** For every shard. Answered with {@link Notice.Saved}. */

@@ -14,7 +14,6 @@ import io.crossvenue.core.desk.Revision;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.Terms;
-import io.crossvenue.core.session.SessionEpoch;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -81,9 +80,7 @@ public record LastWord(Timing timing, long nowMicros) {
 
     /** For a new order's id, or an amendment's. */
     public void checkName(RuledOutNames ruledOut, OrderKey name) {
-        SessionEpoch epoch = timing.epoch();
-        long micros = ruledOut.barredThroughMicros(
-                name, epoch == null ? null : epoch.session().senderCompId(), timing.mayRepeat());
+        long micros = ruledOut.barredThroughMicros(name, timing.epoch(), timing.mayRepeat());
         if (micros == RuledOutNames.ANY_DATE) {
             throw new Refusal(
                     Kind.OVERTAKEN,

@@ -114,8 +114,11 @@ public sealed interface Notice {
     /** The call has committed. */
     record Saved(long id) implements Notice {}
 
-    /** Names the connections whose saves were dropped, since others have taken their sessions over, and those whose traders have other SenderCompIDs too. */
-    record SessionsSaved(long id, List<Long> displaced, List<Long> notAlone) implements Notice {}
+    /** The cancel-all has committed, but has spared an order that may have come before it. */
+    record SparedInDoubt(long id) implements Notice {}
+
+    /** See {@code Front.SavedSessions}. */
+    record SessionsSaved(long id, List<Long> displaced, List<Long> takenOver, List<Long> notAlone) implements Notice {}
 
     /** The merged book. */
     record BookIs(long id, MergedBook book) implements Notice {}

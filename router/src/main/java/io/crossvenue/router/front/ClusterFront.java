@@ -2,6 +2,8 @@ package io.crossvenue.router.front;
 
 import static io.crossvenue.router.front.Futures.map;
 
+import io.crossvenue.core.Refusal;
+import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.cancel.CancelAllBars.RequestName;
 import io.crossvenue.core.cancel.Lease;
@@ -66,6 +68,7 @@ public final class ClusterFront implements Front {
     private final ShardDispatch dispatch;
     private final OrderPaging paging;
     private final DeskCalls deskCalls;
+    private final EpochDelivery epochs;
     private final StreamHold hold;
     private final Supplier<CompletableFuture<Boolean>> othersReachShard0;
     private final long source;
@@ -94,6 +97,7 @@ public final class ClusterFront implements Front {
         }
         view = new DeskView(loop, shards);
         dispatch = new ShardDispatch(shards, view);
+        epochs = new EpochDelivery(loop, dispatch);
         paging = new OrderPaging(dispatch);
         deskCalls = new DeskCalls(
                 loop,
@@ -195,8 +199,27 @@ public final class ClusterFront implements Front {
     @Override
     public CompletableFuture<?> cancelAll(OrderSelection orders, RequestName name, TokenRange behind, Timing timing) {
         List<Integer> asked = orders.contract().isEmpty() ? dispatch.numbers() : List.of(shardOf(orders.contract()));
-        return saveOn(asked, orders.trader(), new Call.CancelAll(orders, name, behind), timing)
+        Call call = new Call.CancelAll(orders, name, behind);
+        List<Notice> answers = new ArrayList<>();
+        CompletableFuture<?> saved = new ShardTally(
+                        asked,
+                        shard -> map(dispatch.call(shard, orders.trader(), call, timing, Notice.class), answers::add))
                 .outcome();
+        CompletableFuture<Void> outcome = new CompletableFuture<>();
+        Futures.when(
+                saved,
+                all -> {
+                    if (answers.stream().anyMatch(Notice.SparedInDoubt.class::isInstance)) {
+                        outcome.completeExceptionally(new Refusal(
+                                RefusalCode.HELD_UP,
+                                "the cancel was held up, and has ended only the orders that surely came before it;"
+                                        + " send a new one if you want the others cancelled too"));
+                    } else {
+                        outcome.complete(null);
+                    }
+                },
+                outcome::completeExceptionally);
+        return outcome;
     }
 
     @Override
@@ -329,17 +352,20 @@ public final class ClusterFront implements Front {
     @Override
     public CompletableFuture<OpenedSession> openSession(
             FixSession.Id id, long connection, boolean reset, Timing timing) {
-        return map(
+        CompletableFuture<OpenedSession> opened = new CompletableFuture<>();
+        Futures.when(
                 dispatch.call(
                         0, id.trader(), new Call.OpenSession(id, connection, reset), timing, Notice.SessionWas.class),
-                was -> new OpenedSession(was.session(), was.epoch()));
+                was -> epochs.spread(was.epoch(), () -> opened.complete(new OpenedSession(was.session(), was.epoch()))),
+                opened::completeExceptionally);
+        return opened;
     }
 
     @Override
     public CompletableFuture<SavedSessions> saveSessions(List<FixSession> sessions) {
         return map(
                 dispatch.call(0, "", new Call.SaveSessions(sessions), Notice.SessionsSaved.class),
-                saved -> new SavedSessions(saved.displaced(), saved.notAlone()));
+                saved -> new SavedSessions(saved.displaced(), saved.takenOver(), saved.notAlone()));
     }
 
     @Override

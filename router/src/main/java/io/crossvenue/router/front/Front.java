@@ -115,7 +115,8 @@ public interface Front {
 
     /**
      * Completes once each shard that may have such orders has saved the cancel, and fails with {@link PartlySaved} if only
-     * some have. A repeat must have the same timing or name, and then cancels nothing more.
+     * some have. A repeat must have the same timing or name, and then cancels nothing more. It fails with
+     * {@code HELD_UP} if its date is so vague that it has spared an order which may have come first.
      *
      * @param behind the orders that follow it on its FIX connection
      */
@@ -180,7 +181,7 @@ public interface Front {
 
     /**
      * Hands a trader's FIX session to a new connection, and gives it as the last one left it. It fails if the trader's keys
-     * have changed since {@link #desk}.
+     * have changed since {@link #desk}. Each shard in reach has by then shut the earlier connections' orders out.
      */
     CompletableFuture<OpenedSession> openSession(FixSession.Id id, long connection, boolean reset, Timing timing);
 
@@ -314,10 +315,11 @@ public interface Front {
     /**
      * What shard 0 says of the connections whose sessions it was given.
      *
-     * @param displaced those that were not saved, because later Logons have taken their sessions over
+     * @param displaced those that were not saved, because their sessions have been taken over or dropped
+     * @param takenOver those whose sessions later Logons have taken over
      * @param notAlone those whose traders have logged on under other SenderCompIDs too
      */
-    record SavedSessions(List<Long> displaced, List<Long> notAlone) {}
+    record SavedSessions(List<Long> displaced, List<Long> takenOver, List<Long> notAlone) {}
 
     /** What a replica last said of itself. */
     record ReplicaView(int shard, int router, ReplicaStatus status, VenueContact contact) {}

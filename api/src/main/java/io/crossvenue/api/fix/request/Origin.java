@@ -53,7 +53,7 @@ public record Origin(
     /** A PossResend has a new SendingTime, so only its TransactTime says where it stands to a cancel of all orders. */
     private static long decidedMicros(Inbound message) {
         boolean ordered = message.type().equals("D") || message.type().equals("q");
-        if (!ordered || !message.resent() || message.flag(Tag.POSS_DUP_FLAG) || !message.has(Tag.TRANSACT_TIME)) {
+        if (!ordered || !message.flag(Tag.POSS_RESEND) || !message.has(Tag.TRANSACT_TIME)) {
             return message.firstSentMicros();
         }
         long transactMicros = message.micros(Tag.TRANSACT_TIME);

@@ -56,7 +56,7 @@ public final class AcceptorSession extends FixLink implements MessageSink {
         this.loop = loop;
         this.clock = clock;
         resendRequests = new ResendRequests(loop, this, () -> inbound);
-        clockProbe = new ClockProbe(loop, this, clock);
+        clockProbe = new ClockProbe(loop, this, clock, traderClock);
         readProbe = new ReadProbe(loop, this);
         this.application = application;
     }

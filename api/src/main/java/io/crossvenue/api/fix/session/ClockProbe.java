@@ -17,13 +17,16 @@ public final class ClockProbe {
     private final Loop loop;
     private final MessageSink sink;
     private final SessionClock clock;
+    private final TraderClock traderClock;
     private @Nullable CompletableFuture<OptionalLong> reading;
     private long probes;
+    private long askedMicros;
 
-    ClockProbe(Loop loop, MessageSink sink, SessionClock clock) {
+    ClockProbe(Loop loop, MessageSink sink, SessionClock clock, TraderClock traderClock) {
         this.loop = loop;
         this.sink = sink;
         this.clock = clock;
+        this.traderClock = traderClock;
     }
 
     /**
@@ -35,6 +38,7 @@ public final class ClockProbe {
             CompletableFuture<OptionalLong> next = new CompletableFuture<>();
             reading = next;
             probes++;
+            askedMicros = clock.micros();
             sink.send("1", out -> out.text(Tag.TEST_REQ_ID, id()));
             loop.schedule(WAIT_NS, () -> next.complete(OptionalLong.empty()));
         }
@@ -43,7 +47,9 @@ public final class ClockProbe {
 
     void heard(Inbound heartbeat) {
         if (reading != null && id().equals(heartbeat.optionalText(Tag.TEST_REQ_ID))) {
-            reading.complete(OptionalLong.of(clock.micros() - heartbeat.micros(Tag.SENDING_TIME)));
+            long sentMicros = heartbeat.micros(Tag.SENDING_TIME);
+            traderClock.answered(askedMicros, sentMicros, clock.micros());
+            reading.complete(OptionalLong.of(clock.micros() - sentMicros));
         }
     }
 

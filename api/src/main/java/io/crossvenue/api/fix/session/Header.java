@@ -81,7 +81,7 @@ public final class Header {
             if (Math.abs(sentMicros - clock.nearest(sentMicros)) > AGE_MICROS_MAX) {
                 throw wrongTime(Tag.SENDING_TIME, "SendingTime(52) is over 2 minutes from the cluster's clock");
             }
-            traderClock.heard(message.text(Tag.SENDING_TIME), sentMicros, clock.micros());
+            traderClock.heard(message.text(Tag.SENDING_TIME), sentMicros, clock.micros(), clock.waitedMicros());
             if (message.firstSentMicros() > sentMicros) {
                 throw wrongTime(Tag.ORIG_SENDING_TIME, "OrigSendingTime(122) is after SendingTime(52)");
             }

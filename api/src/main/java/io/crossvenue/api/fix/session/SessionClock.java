@@ -9,9 +9,12 @@ import java.util.function.LongSupplier;
 public final class SessionClock {
     private final LongSupplier earliestMicros;
     private final LongSupplier latestMicros;
+    private final LongSupplier waitedMicros;
     private LongSupplier chosen;
 
-    public SessionClock(LongSupplier earliestMicros, LongSupplier latestMicros) {
+    /** @param waitedMicros for how long the bytes that are being read may have waited for the router */
+    public SessionClock(LongSupplier earliestMicros, LongSupplier latestMicros, LongSupplier waitedMicros) {
+        this.waitedMicros = waitedMicros;
         this.earliestMicros = earliestMicros;
         this.latestMicros = latestMicros;
         chosen = earliestMicros;
@@ -19,6 +22,10 @@ public final class SessionClock {
 
     long micros() {
         return chosen.getAsLong();
+    }
+
+    long waitedMicros() {
+        return waitedMicros.getAsLong();
     }
 
     /** Gives the bound that is nearer to the trader's SendingTime, and goes by it from now on. */

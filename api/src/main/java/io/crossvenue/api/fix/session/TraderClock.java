@@ -4,7 +4,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Turns a trader's SendingTimes into the cluster's time. It goes by the quickest of the session's recent messages, so a
- * message that was held up on its way keeps the date at which it left.
+ * message that was held up on its way keeps the date at which it left. A router that has stalled cannot tell how quick a
+ * message was, so the offset between the clocks has two bounds.
  */
 public final class TraderClock {
     /** Either clock may drift or be set, so old readings lapse. */
@@ -17,15 +18,20 @@ public final class TraderClock {
 
     private static final int WHOLE_SECONDS_LENGTH = "yyyyMMdd-HH:mm:ss".length();
 
-    // How far the cluster's clock was ahead of a SendingTime on arrival, at least, in this window and the one before.
+    // How far the cluster's clock was ahead of a SendingTime on arrival, at most, in this window and the one before.
     private long aheadMicros = Long.MAX_VALUE;
     private long aheadBeforeMicros = Long.MAX_VALUE;
+
+    /** And how far at least, but for the quickest journey. */
+    private long leastAheadMicros = Long.MAX_VALUE;
+
     private long windowMicros;
     private long tickMicros;
     /** When the first came of the messages that have all seemed old since; else 0. */
     private long lateSinceMicros;
 
-    void heard(String sendingTime, long sentMicros, long nowMicros) {
+    /** @param waitedMicros for how long the message may have lain unread on this machine */
+    void heard(String sendingTime, long sentMicros, long nowMicros, long waitedMicros) {
         if (Math.abs(nowMicros - windowMicros) > WINDOW_MICROS) {
             windowMicros = nowMicros;
             aheadBeforeMicros = aheadMicros;
@@ -33,11 +39,30 @@ public final class TraderClock {
         }
         aheadMicros = Math.min(aheadMicros, nowMicros - sentMicros);
         tickMicros = sendingTime.length() == WHOLE_SECONDS_LENGTH ? 1_000_000 : 1_000;
+        narrow(nowMicros - waitedMicros - sentMicros, nowMicros - sentMicros);
         if (nowMicros - latestAt(sentMicros) <= LATE_MICROS) {
             lateSinceMicros = 0;
         } else if (lateSinceMicros == 0) {
             lateSinceMicros = nowMicros;
         }
+    }
+
+    /** A message that seems old says nothing of the offset, and one below the lower bound shows that this was wrong. */
+    private void narrow(long leastMicros, long mostMicros) {
+        if (mostMicros + tickMicros + LATE_MICROS < leastAheadMicros) {
+            leastAheadMicros = leastMicros;
+        } else if (leastMicros <= mostAheadMicros() + tickMicros + LATE_MICROS) {
+            leastAheadMicros = Math.min(Math.max(leastAheadMicros, leastMicros), mostAheadMicros());
+        }
+    }
+
+    /** The message answers a question of ours, so it was not sent before that. If it seems so, its clock has been set back. */
+    void answered(long askedMicros, long sentMicros, long nowMicros) {
+        if (askedMicros > latestAt(sentMicros)) {
+            aheadMicros = nowMicros - sentMicros;
+            aheadBeforeMicros = Long.MAX_VALUE;
+        }
+        leastAheadMicros = Math.min(Math.max(leastAheadMicros, askedMicros - sentMicros), mostAheadMicros());
     }
 
     /** Whether messages have seemed old for longer than one hold-up explains, as they do after a clock is set back. */
@@ -52,11 +77,15 @@ public final class TraderClock {
 
     /** The earliest that the cluster's clock can have shown while the trader's showed this, but for a message's journey. */
     public long earliestAt(long traderMicros) {
-        return latestAt(traderMicros) - 2 * tickMicros;
+        return traderMicros - tickMicros + leastAheadMicros;
     }
 
     /** The latest that the cluster's clock can have shown while the trader's showed this. */
     public long latestAt(long traderMicros) {
-        return traderMicros + tickMicros + Math.min(aheadMicros, aheadBeforeMicros);
+        return traderMicros + tickMicros + mostAheadMicros();
+    }
+
+    private long mostAheadMicros() {
+        return Math.min(aheadMicros, aheadBeforeMicros);
     }
 }

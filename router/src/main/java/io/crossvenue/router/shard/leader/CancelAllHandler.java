@@ -5,10 +5,8 @@ import io.crossvenue.core.Refusal;
 import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.cancel.CancelAllBars;
-import io.crossvenue.core.cancel.MassCancel;
 import io.crossvenue.core.cancel.OrderSelection;
 import io.crossvenue.core.desk.Desk;
-import io.crossvenue.core.ledger.CancelCommand;
 import io.crossvenue.core.ledger.KillSweeps;
 import io.crossvenue.router.call.Call;
 import io.crossvenue.router.call.Caller;
@@ -158,23 +156,18 @@ public final class CancelAllHandler {
     }
 
     private void save(Call.CancelAll call, ChangeDate date, Collection<Caller> callers) {
-        long nowMicros = context.lastWord(callers.iterator().next()).nowMicros();
-        long ageMicros = nowMicros - date.latestMicros();
-        // An error of the clocks must leave no earlier order alive. But a very old cancel may be the repeat of one that
-        // has been forgotten, and must then spare even the orders that followed at once.
-        CancelAllBars bars = term.leader.ahead().cancels().cancelAlls();
-        long doubtMicros =
-                bars.mayHaveForgotten(call.orders().trader(), date, nowMicros) ? 0 : LastWord.TOLERANCE_MICROS;
+        LastWord lastWord = context.lastWord(callers.iterator().next());
+        long ageMicros = lastWord.nowMicros() - date.latestMicros();
+        CancelReach reach = CancelReach.of(
+                term.leader.ahead(), call, date, lastWord.timing().epoch(), lastWord.nowMicros());
         term.hurry();
-        term.leader.propose(new CancelCommand.CancelAll(
-                new MassCancel(call.orders(), date.latestMicros() + doubtMicros, nowMicros, call.behind()),
-                date,
-                call.name()));
+        term.leader.propose(reach.command());
 
         // Whatever the trader sends after the answer is then dated clearly after the cancel, on any router.
         long answerNs = term.nowNs() + (2 * LastWord.RESOLUTION_MICROS - ageMicros) * 1_000;
         term.whenCommitted(() -> term.after(
                 Math.max(0, answerNs - term.nowNs()),
-                () -> callers.forEach(caller -> caller.tell(new Notice.Saved(caller.id())))));
+                () -> callers.forEach(caller -> caller.tell(
+                        reach.leavesDoubt() ? new Notice.SparedInDoubt(caller.id()) : new Notice.Saved(caller.id())))));
     }
 }

@@ -1,6 +1,7 @@
 package io.crossvenue.router.shard.replica;
 
 import io.crossvenue.core.ledger.SessionCommand;
+import io.crossvenue.core.session.FixSessions;
 import io.crossvenue.core.session.SessionEpoch;
 import io.crossvenue.router.call.Call;
 import io.crossvenue.router.call.Caller;
@@ -45,6 +46,7 @@ record SessionCalls(RouterContext context, LeaderTerm term) {
                 new Notice.SessionsSaved(
                         caller.id(),
                         term.leader.ahead().displaced(save.sessions()),
+                        FixSessions.takenOver(save.sessions(), term.leader.ahead()::session),
                         term.leader.ahead().epochs().notAlone(save.sessions())));
     }
 }

@@ -1,0 +1,195 @@
+package io.crossvenue.api.fix;
+
+import static io.crossvenue.api.fix.Bench.BUY_100;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossvenue.core.cancel.OrderSelection;
+import io.crossvenue.core.order.OrderOptions;
+import io.crossvenue.router.call.Timing;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A mass cancel ends or bars the orders that came before it and no later ones, whichever of them is held up. */
+class MassCancelOrderTest {
+    private final Bench bench = new Bench();
+    private final RawTrader other = bench.logOn("alice", "other", "");
+
+    enum HoldUp {
+        CUT_LINK,
+        STALL,
+        STALL_AFTER_A_SLOW_LOGON
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aHeldOrderStaysOutAfterAnotherSendersCancel(HoldUp how) {
+        RawTrader engine = hold(how);
+        engine.send("D", "11=held|" + BUY_100);
+        pause();
+        long nowMicros = bench.cluster.clockMicros();
+        CompletableFuture<?> overHttp =
+                bench.cluster.cancelAll(OrderSelection.allOf("alice"), Timing.arrived(nowMicros, nowMicros, 1, 1));
+
+        release(engine);
+
+        assertThat(overHttp).isCompleted();
+        assertThat(bench.cluster.all()).isEmpty();
+        assertThat(engine.heard(11, 39)).containsExactly("11=held 39=8");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aHeldCancelEndsOnlyEarlierOrders(HoldUp how) {
+        RawTrader engine = holdACancelBetweenTwoOrders(how);
+
+        release(engine);
+
+        assertThat(open()).containsExactly("later");
+        assertThat(engine.heard(35, 531)).contains("35=r 531=7");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void itIsNotConfirmedIfItsClockCannotBeRead(HoldUp how) {
+        RawTrader engine = holdACancelBetweenTwoOrders(how);
+        engine.answersTestRequests = false;
+
+        release(engine);
+
+        assertThat(open()).containsExactly("later");
+        assertThat(engine.heard(35, 531)).contains("35=r 531=0");
+    }
+
+    @Test
+    void aCancelFromAClockThatWasSetBackEndsItsEnginesOrdersAndIsNotConfirmedFalsely() {
+        bench.logOn("alice").send("D", "11=old|" + BUY_100);
+        RawTrader engine = bench.logOn("alice");
+        engine.clockOffsetSec = -5;
+        pause();
+        other.send("D", "11=theirs|" + BUY_100);
+
+        cancelAll(engine, "first");
+        assertThat(engine.heard(35, 531)).contains("35=r 531=0");
+        assertThat(open()).containsExactly("theirs");
+
+        cancelAll(engine, "second");
+        assertThat(engine.heard(35, 531)).contains("35=r 531=7");
+        assertThat(open()).isEmpty();
+    }
+
+    @Test
+    void anEarlierLogonsCancelSparesALaterOnesOrdersWhateverItsClockSays() {
+        RawTrader old = bench.logOn("alice");
+        bench.pass(5);
+        old.holdUp();
+        old.clockOffsetSec = 10;
+        cancelAll(old, "held");
+        other.send("D", "11=theirs|" + BUY_100);
+        bench.logOn("alice").send("D", "11=later|" + BUY_100);
+
+        release(old);
+
+        assertThat(open()).containsExactly("later");
+    }
+
+    @Test
+    void aConnectionThatIsKnownToHaveBeenTakenOverPassesOnOnlyCancels() {
+        RawTrader old = bench.logOn("alice");
+        bench.logOn("alice").send("D", "11=a|" + BUY_100);
+        bench.pass(5);
+
+        old.write(RawTrader.frame(old.body("D", "11=late|" + BUY_100))
+                + RawTrader.frame(old.body("F", "11=x|41=a|37=K001|55=RAIN|54=1")));
+        bench.pass(1);
+
+        assertThat(bench.cluster.submitted).doesNotContainKey("late");
+        assertThat(open()).isEmpty();
+        assertThat(old.heard(35, 58)).anyMatch(heard -> heard.startsWith("35=5 58=another Logon has taken over"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aResentCancelSparesLaterOrdersThoughOneOfThemPrecedesTheCopy(boolean replayedToo) {
+        other.send("D", "11=earlier|" + BUY_100);
+        String first = "11=q|530=7|60=" + other.time(0);
+        bench.pass(2);
+        other.send("D", "11=theirs|" + BUY_100);
+        RawTrader engine = bench.logOn("alice");
+        engine.send("D", "11=own|" + BUY_100);
+
+        engine.send("q", (replayedToo ? "43=Y|122=" + engine.time(0) + "|" : "") + "97=Y|" + first);
+
+        assertThat(open()).containsExactlyInAnyOrder("theirs", "own");
+        assertThat(engine.heard(35, 531)).contains("35=r 531=7");
+    }
+
+    @Test
+    void aResentOrderStaysOutOnlyIfItWasFirstSentBeforeTheCancel() {
+        String before = other.time(0);
+        pause();
+        RawTrader engine = bench.logOn("alice");
+        cancelAll(engine, "all");
+        String after = engine.time(0);
+        pause();
+
+        engine.send("D", "97=Y|11=before|60=" + before + "|" + BUY_100);
+        engine.send("D", "97=Y|11=after|60=" + after + "|" + BUY_100);
+
+        assertThat(open()).containsExactly("after");
+    }
+
+    private RawTrader holdACancelBetweenTwoOrders(HoldUp how) {
+        other.send("D", "11=earlier|" + BUY_100);
+        RawTrader engine = hold(how);
+        cancelAll(engine, "held");
+        pause();
+        bench.cluster.enter("later", bench.cluster.named("earlier").terms().with(OrderOptions.NONE));
+        return engine;
+    }
+
+    /** Gives an engine whose next messages will be held up. */
+    private RawTrader hold(HoldUp how) {
+        RawTrader engine = bench.connect("alice");
+        if (how == HoldUp.STALL_AFTER_A_SLOW_LOGON) {
+            bench.router.pauseFor(Duration.ofSeconds(2));
+            engine.answersTestRequests = false;
+        }
+        engine.queue("A", "98=0|108=30|141=Y|554=alice-key");
+        bench.pass(2);
+        bench.settle();
+        assertThat(engine.all).anyMatch(message -> message.get(35).equals("A"));
+        engine.answersTestRequests = true;
+        if (how == HoldUp.CUT_LINK) {
+            engine.holdUp();
+        } else {
+            bench.router.pauseFor(Duration.ofSeconds(2));
+        }
+        return engine;
+    }
+
+    private void release(RawTrader engine) {
+        pause();
+        engine.letThrough();
+        bench.pass(3);
+    }
+
+    private void pause() {
+        bench.world.runFor(Duration.ofMillis(500));
+    }
+
+    private static void cancelAll(RawTrader engine, String id) {
+        engine.send("q", "11=" + id + "|530=7|60=" + engine.time(engine.clockOffsetSec));
+    }
+
+    private List<String> open() {
+        return bench.cluster.all().stream()
+                .filter(order -> order.stop() == null)
+                .map(order -> order.key().clientOrderId())
+                .toList();
+    }
+}

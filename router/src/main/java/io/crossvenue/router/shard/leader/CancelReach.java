@@ -1,0 +1,78 @@
+package io.crossvenue.router.shard.leader;
+
+import io.crossvenue.core.ChangeDate;
+import io.crossvenue.core.cancel.CancelAllBars;
+import io.crossvenue.core.cancel.MassCancel;
+import io.crossvenue.core.ledger.CancelCommand;
+import io.crossvenue.core.ledger.Ledger;
+import io.crossvenue.core.order.FixOrigin.SessionLogon;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.session.SessionEpoch;
+import io.crossvenue.router.call.Call;
+import io.crossvenue.router.call.LastWord;
+import java.util.Iterator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which orders a cancel-all ends. If its date is vague, those are only the ones that surely came before it.
+ *
+ * @param leavesDoubt it spares an open order that may have come before it too, so it must not be confirmed
+ */
+public record CancelReach(CancelCommand.CancelAll command, boolean leavesDoubt) {
+    /** A date that spans more than this is vague. */
+    private static final long EXACT_MICROS = 60_000;
+
+    /** The search for an order in doubt runs on the leader's thread. If it would take more steps, the doubt stays. */
+    private static final int SEARCHED_MAX = 4_000;
+
+    /** The epoch is that of its FIX session, if it has one. */
+    public static CancelReach of(
+            Ledger ledger, Call.CancelAll call, ChangeDate date, @Nullable SessionEpoch epoch, long nowMicros) {
+        CancelAllBars bars = ledger.cancels().cancelAlls();
+        String trader = call.orders().trader();
+        // An error of the clocks must leave no earlier order alive. But a very old cancel may be the repeat of one that
+        // has been forgotten, and must then spare even the orders that followed at once.
+        long errorMicros = bars.mayHaveForgotten(trader, date, nowMicros) ? 0 : LastWord.TOLERANCE_MICROS;
+        MassCancel cancel = new MassCancel(
+                call.orders(),
+                sureMicros(date) + errorMicros,
+                nowMicros,
+                call.behind(),
+                epoch == null ? null : new SessionLogon(epoch.session().senderCompId(), epoch.logon()),
+                call.name().resent(),
+                false);
+        // A repeat stops nothing more, so it leaves the doubt of its first attempt.
+        ChangeDate first = bars.firstDateOf(new CancelAllBars.Bar(call.orders(), date, call.name()));
+        return new CancelReach(
+                new CancelCommand.CancelAll(cancel, date, call.name()),
+                sureMicros(first) < first.latestMicros()
+                        && anyBetween(
+                                ledger,
+                                cancel.sparingAfter(sureMicros(first) + errorMicros),
+                                cancel.sparingAfter(first.latestMicros() + errorMicros)));
+    }
+
+    /** A client that says when it decided is believed. */
+    private static long sureMicros(ChangeDate date) {
+        return date.source() < 0
+                ? date.latestMicros()
+                : Math.min(date.latestMicros(), date.earliestMicros() + EXACT_MICROS);
+    }
+
+    private static boolean anyBetween(Ledger ledger, MassCancel least, MassCancel most) {
+        Iterator<Order> newest = ledger.orders()
+                .indexesOf(least.orders().trader())
+                .below(Long.MAX_VALUE, true)
+                .iterator();
+        for (int searched = 0; newest.hasNext(); searched++) {
+            Order order = newest.next();
+            if (order.createdAtMicros() + LastWord.TOLERANCE_MICROS < least.sparesAfterMicros()) {
+                return false;
+            } else if (searched == SEARCHED_MAX
+                    || (order.stop() == null && most.covers(order) && !least.covers(order))) {
+                return true;
+            }
+        }
+        return false;
+    }
+}
