@@ -19,6 +19,9 @@ public final class VenueTiming {
     /** Queries may stay slow after orders have become quick, so old trips must not keep every child from a venue. */
     private static final long TRIPS_BIND_NS = 60_000 * Time.MILLIS;
 
+    /** It may need a connection and TLS first. */
+    private static final int TRIPS_IN_A_LOGON_MAX = 5;
+
     private Quantiles roundTrips = new Quantiles(ROUND_TRIP_GUESS_NS);
     final Allowance commit = new Allowance(COMMIT_LEAST_NS, COMMIT_LEAST_NS);
     /** Only children's trips set it, since queries may be quick on a venue whose orders are all slow. */
@@ -30,11 +33,21 @@ public final class VenueTiming {
     private long lastTripNs;
     private long bestTripNs = Long.MAX_VALUE;
     private long bestPageNs = Long.MAX_VALUE;
+    private long lastPageNs = Long.MAX_VALUE;
+    private long pageBeforeNs = Long.MAX_VALUE;
+    private long logonNs = ROUND_TRIP_GUESS_NS;
     private long lastTripEndedNs;
     private long statusLagNs;
     private long offsetMicros = Long.MIN_VALUE;
     private long earlierOffsetMicros = Long.MIN_VALUE;
     private long windowStartNs;
+
+    /** The least and the most that a round trip is likely to take. */
+    public record LikelyTrip(long leastNs, long mostNs) {
+        static LikelyTrip of(long ns) {
+            return new LikelyTrip(ns, ns);
+        }
+    }
 
     public long roundTripNs(double quantile) {
         return roundTrips.at(quantile);
@@ -45,9 +58,28 @@ public final class VenueTiming {
         return Math.min(roundTrips.at(0.9), 3 * roundTrips.at(0.5) + JITTER_NS);
     }
 
-    /** The next round trip, going by the last few. One quick reply shows that a slow spell is over. It is 0 if none is recent. */
-    public long likelyRoundTripNs(long nowNs) {
-        return Math.min(lastTripNs, recent.medianNs(nowNs));
+    /**
+     * The next round trip, going by the last few. One quick reply shows that a slow spell is over. With no recent trip, it
+     * lies between the last one and the pages of lists. The logon stands in for those that are lacking.
+     */
+    public LikelyTrip likelyTrip(long nowNs) {
+        long recentNs = recent.medianNs(nowNs);
+        if (recentNs > 0) {
+            return LikelyTrip.of(Math.min(lastTripNs, recentNs));
+        }
+        boolean timed = bestTripNs != Long.MAX_VALUE;
+        if (bestPageNs == Long.MAX_VALUE) {
+            return timed ? LikelyTrip.of(lastTripNs) : new LikelyTrip(logonNs / TRIPS_IN_A_LOGON_MAX, logonNs);
+        }
+        long pageNs = Math.min(lastPageNs, pageBeforeNs);
+        return timed
+                ? new LikelyTrip(Math.min(lastTripNs, pageNs), Math.max(lastTripNs, pageNs))
+                : new LikelyTrip(Math.min(logonNs, pageNs), pageNs);
+    }
+
+    /** From dialling to the venue's answer. */
+    public void loggedOn(long tookNs) {
+        logonNs = tookNs;
     }
 
     /** The usual round trip, but at least the quickest reply so far: a quiet venue's first few trips take seconds to gather. */
@@ -59,6 +91,8 @@ public final class VenueTiming {
     /** A page may be slow for its size, so it is not counted among the trips. It is often a new leader's only reply. */
     void paged(long tookNs) {
         bestPageNs = Math.min(bestPageNs, tookNs);
+        pageBeforeNs = lastPageNs;
+        lastPageNs = tookNs;
     }
 
     /** A round trip that few beat, so that one stall does not make the venue seem far. It is 0 if none is known. */

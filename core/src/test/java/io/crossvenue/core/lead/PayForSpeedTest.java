@@ -87,6 +87,44 @@ class PayForSpeedTest {
         assertThat(childrenOf(shard.submit(buy(100, 10_000)))).containsExactly("A 100 5000");
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        // B's logon, its last child's trip, and how long ago that was
+        "400, 400, 0, A",
+        "400, 400, 12000, A",
+        "2, 400, 12000, A",
+        "400, , , A",
+        "40, , , A",
+        "2, , , B",
+        "400, 2, 12000, B"
+    })
+    void itPaysOnlyForAVenueThatIsKnownToBeQuicker(long logonMillis, Long tripMillis, Long agoMillis, String chosen) {
+        shard.b.logonMillis = logonMillis;
+        if (tripMillis != null) {
+            shard.submit(on("B", terms(Side.BUY, 1, 5_200, TimeInForce.IOC)));
+            shard.waitMillis(tripMillis);
+            shard.b.reports(ChildState.FILLED, 1, ScriptedVenue.fill("b", 1));
+            shard.waitMillis(agoMillis);
+            shard.b.feedCatchesUp();
+        }
+        shard.b.drop();
+        shard.b.logOn();
+        answerOnAIn(60);
+
+        assertThat(shard.order(shard.submit(buy(100, 200))).children())
+                .extracting(Child::venue)
+                .containsExactly(chosen);
+    }
+
+    @Test
+    void aLogonOfSeveralTripsDoesNotMakeAVenueSlow() {
+        shard.a.logonMillis = 80;
+        shard.a.drop();
+        shard.a.logOn();
+
+        assertThat(childrenOf(shard.submit(buy(100, 200)))).containsExactly("A 100 5000");
+    }
+
     @Test
     void thePriceBoundsEachContractAndNotTheirAverage() {
         shard.a.asks(5_100, 100);

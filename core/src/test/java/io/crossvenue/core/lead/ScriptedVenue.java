@@ -1,5 +1,6 @@
 package io.crossvenue.core.lead;
 
+import io.crossvenue.core.Time;
 import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Execution;
@@ -27,6 +28,7 @@ final class ScriptedVenue {
     String fence = "";
     MessageCosts costs = MessageCosts.EQUAL;
     long clockOffsetMicros;
+    long logonMillis;
 
     /** Hears each query's id, and the size after which it wants fills. */
     BiConsumer<Long, Long> onQuery = (queryId, afterSize) -> {};
@@ -57,6 +59,7 @@ final class ScriptedVenue {
     }
 
     void logOn() {
+        shard.leader.gateway(name).timing().loggedOn(logonMillis * Time.MILLIS);
         shard.leader
                 .gateway(name)
                 .connected(

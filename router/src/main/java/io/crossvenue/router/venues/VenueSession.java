@@ -139,6 +139,7 @@ public final class VenueSession {
                 loggedOnNs = time.nowNs();
                 failures.end();
                 redialNs = pace.redialLeast().toNanos();
+                gateway.timing().loggedOn(loggedOnNs - dialledNs);
                 gateway.connected(session, venueMicros);
             }
         }

@@ -2,6 +2,7 @@ package io.crossvenue.core.lead.routing;
 
 import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.Trader;
+import io.crossvenue.core.gateway.VenueTiming.LikelyTrip;
 import io.crossvenue.core.lead.jobs.Proposals;
 import io.crossvenue.core.lead.liquidity.Liquidity;
 import io.crossvenue.core.market.Book;
@@ -42,7 +43,7 @@ record PayForSpeed(Proposals proposals, Liquidity liquidity, Offers offers, Chil
         if (price == 0) {
             return Swap.NONE;
         }
-        List<Offer> quick = quick(taker, sure);
+        List<Offer> quick = quick(taker, sure, round.legs());
         if (round.doubtful() == 0 && quick.equals(sure)) {
             return Swap.NONE;
         }
@@ -104,24 +105,31 @@ record PayForSpeed(Proposals proposals, Liquidity liquidity, Offers offers, Chil
         return (tripNs - SLOWER_NS) / 2 > quickestNs;
     }
 
-    /** The parts of the offers that need no wait. A colleague who must step aside costs one more trip. */
-    private List<Offer> quick(Taker taker, List<Offer> sure) {
-        Map<Book, Long> tripsNs = new HashMap<>();
+    /**
+     * The parts of the offers that need no wait. A colleague who must step aside costs one more trip. A venue that may or
+     * may not be slow keeps its leg and gets no more, so that nothing is paid on a guess.
+     */
+    private List<Offer> quick(Taker taker, List<Offer> sure, List<Offer> legs) {
+        Map<Book, LikelyTrip> trips = new HashMap<>();
         long quickestNs = Long.MAX_VALUE;
         for (Offer offer : sure) {
             if (liquidity.ready(offer.book())) {
-                long tripNs = liquidity.gateway(offer.book()).timing().likelyRoundTripNs(taker.nowNs());
-                tripsNs.put(offer.book(), tripNs);
-                quickestNs = Math.min(quickestNs, tripNs);
+                LikelyTrip trip = liquidity.gateway(offer.book()).timing().likelyTrip(taker.nowNs());
+                trips.put(offer.book(), trip);
+                quickestNs = Math.min(quickestNs, trip.mostNs());
             }
         }
         List<Offer> quick = new ArrayList<>();
         for (Offer offer : sure) {
-            Long tripNs = tripsNs.get(offer.book());
-            if (tripNs != null && !slow(tripNs, quickestNs)) {
-                boolean whole = !slow(2 * tripNs, quickestNs)
-                        || offers.inTheWay(taker, offer).isEmpty();
-                Offer part = whole ? offer : offers.inFront(taker, offer.book(), false);
+            LikelyTrip trip = trips.get(offer.book());
+            if (trip != null && !slow(trip.leastNs(), quickestNs)) {
+                Offer part = offer;
+                if (slow(trip.mostNs(), quickestNs)) {
+                    part = Offer.on(offer.book(), legs);
+                } else if (slow(2 * trip.leastNs(), quickestNs)
+                        && !offers.inTheWay(taker, offer).isEmpty()) {
+                    part = offers.inFront(taker, offer.book(), false);
+                }
                 if (part != null) {
                     quick.add(part);
                 }

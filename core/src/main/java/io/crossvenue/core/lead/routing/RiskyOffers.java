@@ -71,7 +71,8 @@ record RiskyOffers(Liquidity liquidity) {
     }
 
     private boolean far(Book book, Taker taker, long nearestNs) {
-        return PayForSpeed.slow(liquidity.gateway(book).timing().likelyRoundTripNs(taker.nowNs()), nearestNs);
+        return PayForSpeed.slow(
+                liquidity.gateway(book).timing().likelyTrip(taker.nowNs()).leastNs(), nearestNs);
     }
 
     private long tripNs(Offer offer) {
