@@ -131,6 +131,7 @@ final class ChildReports implements Gateway.Listener {
         Moment when = new Moment(report.asOfMicros(), report.queryId() == 0);
         if (!before.state().ended()) {
             routing.effects.filled(order, before, after, when);
+            liquidity.restingSizes.filled(proposals.order(number), before, after);
         }
         if (after.state().ended() && !before.state().ended()) {
             routing.ends.ended(order.number(), after, when);

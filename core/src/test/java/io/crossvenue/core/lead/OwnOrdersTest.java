@@ -23,6 +23,7 @@ import io.crossvenue.core.desk.SelfTrade;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Amendment;
+import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Level;
 import io.crossvenue.core.order.Note;
@@ -568,6 +569,36 @@ class OwnOrdersTest {
         shard.a.reports(CANCELLED, 0);
 
         assertThat(othersOnTheBestOffer()).containsOnly(400_00L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"WORKING, 30, 70", "CANCELLED, 30, 0", "FILLED, 100, 0"})
+    void eachFillIsTheDesksOwnUntilTheFeedHasShownIt(ChildState state, long filled, long left) {
+        long order = shard.submit(on("A", terms(SELL, 100, 5_000, GTC)));
+        shard.a.reports(WORKING, 0);
+        shard.a.asks(5_000, 140);
+        shard.a.feedCatchesUp();
+        shard.waitMillis(10);
+
+        long tradedMicros = shard.a.now();
+        shard.waitMillis(5);
+        Execution first = ScriptedVenue.fill("x", 10);
+        shard.a.reports(
+                WORKING, 10, new Execution("x", 5_000, 10_00, 0, tradedMicros, first.liquidity(), first.restatement()));
+        assertThat(othersOnTheBestOffer()).containsOnly(40_00L);
+        shard.a.asks(5_000, 130);
+        shard.market.feed("A").caughtUp(tradedMicros);
+        assertThat(othersOnTheBestOffer()).containsOnly(40_00L);
+
+        shard.waitMillis(10);
+        if (state == CANCELLED) {
+            shard.cancel(order);
+        }
+        shard.a.reports(state, filled, ScriptedVenue.fill("y", filled - 10));
+        assertThat(othersOnTheBestOffer()).containsOnly(40_00L);
+        shard.a.asks(5_000, 40 + left);
+        shard.a.feedCatchesUp();
+        assertThat(othersOnTheBestOffer()).containsOnly(40_00L);
     }
 
     /** By the leader, and by a standby. */

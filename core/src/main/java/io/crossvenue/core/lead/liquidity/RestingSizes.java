@@ -5,6 +5,7 @@ import io.crossvenue.core.market.Book;
 import io.crossvenue.core.market.OwnOrders.Own;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
+import io.crossvenue.core.order.Fill;
 import io.crossvenue.core.order.Listing;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Side;
@@ -19,7 +20,7 @@ import java.util.Map;
 
 /**
  * The desk's own size on the books, for those who read them. Most of it is in the leader's or the standby's indexes. This adds
- * what a standby leaves out of those and the children that have ended but which a feed may still show, and leaves out the
+ * what a standby leaves out of those and the size that has filled or left but which a feed may still show, and leaves out the
  * children that a feed has yet to show.
  */
 public final class RestingSizes {
@@ -41,8 +42,16 @@ public final class RestingSizes {
 
     private record Pending(Order order, Child child) {}
 
-    /** Size of a child that had joined its venue's book by that time, or had left it. */
-    private record Change(Order order, Child child, long size, boolean joined, long atMicros) {}
+    /**
+     * Size of a child that had joined its venue's book by that time, or had left it.
+     *
+     * @param venueMicros a feed that has reached this time shows it
+     */
+    private record Change(Order order, Child child, long size, boolean joined, long atMicros, long venueMicros) {
+        Change(Order order, Child child, long size, boolean joined, long atMicros) {
+            this(order, child, size, joined, atMicros, atMicros);
+        }
+    }
 
     private record Place(String venue, Side side, int price) {}
 
@@ -73,7 +82,7 @@ public final class RestingSizes {
         }
 
         void addUnshown(Book book, Deque<Change> recent) {
-            recent.removeIf(change -> change.atMicros <= book.feed().caughtUpMicros());
+            recent.removeIf(change -> change.venueMicros <= book.feed().caughtUpMicros());
             for (Change change : recent) {
                 if (change.joined) {
                     doubt(change.order, change.child, change.size);
@@ -178,24 +187,48 @@ public final class RestingSizes {
         }
     }
 
-    /** Notes the resting children that have been acknowledged, reduced or ended between two states of an order. */
+    /** Notes the resting children that have been acknowledged, filled, reduced or ended between two states of an order. */
     public void changed(Order before, Order after) {
         for (Child was : before.unsettledChildren()) {
             Child child = after.child(was.id());
-            if (child != null && child.state().ended() && !was.state().ended()) {
+            if (child == null || was.state().ended()) {
+                continue;
+            }
+            filled(after, was, child);
+            if (child.state().ended()) {
                 ended(after, child, child.endedAtMicros());
-            } else if (child != null && was.state() == ChildState.PENDING && child.state() == ChildState.WORKING) {
+            } else if (was.state() == ChildState.PENDING && child.state() == ChildState.WORKING) {
                 acknowledged(after, child);
-            } else if (child != null && child.intent().size() < was.intent().size()) {
+            } else if (child.intent().size() < was.intent().size()) {
                 long less = was.intent().size() - child.intent().size();
                 note(new Change(after, child, less, false, after.updatedAtMicros()));
             }
         }
     }
 
+    /** Notes what an open child has filled between two of its states. The indexes lose that at once, and the feed later. */
+    public void filled(Order order, Child before, Child after) {
+        if (after.intent().resting() && after.filled() > before.filled()) {
+            long size = after.filled() - before.filled();
+            note(new Change(order, after, size, false, order.updatedAtMicros(), lastTradedMicros(order, after)));
+        }
+    }
+
+    /** On the venue's clock, if the venue has said when. */
+    private static long lastTradedMicros(Order order, Child child) {
+        Fill last =
+                order.fills().isEmpty() ? null : order.fills().get(order.fills().size() - 1);
+        return last != null
+                        && last.childId().equals(child.id())
+                        && last.venueAtMicros() != 0
+                        && child.itemised() == child.filled()
+                ? last.venueAtMicros()
+                : order.updatedAtMicros();
+    }
+
     void ended(Order order, Child child, long atMicros) {
         if (child.intent().resting() && child.acknowledgedAtMicros() != 0) {
-            long size = child.intent().size() - (child.state() == ChildState.FILLED ? 0 : child.filled());
+            long size = child.intent().size() - child.filled();
             note(new Change(order, child, size, false, atMicros));
         }
     }
