@@ -7,12 +7,14 @@ import java.security.NoSuchAlgorithmException;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.Locale;
+import java.util.stream.Stream;
 
 /** Traders' and operators' keys. Only their hashes are stored. */
 public final class Keys {
     private static final int RANDOM_BYTES = 24;
     public static final int LENGTH_MIN = 16;
-    private static final int LENGTH_MAX = 128;
+    public static final int LENGTH_MAX = 128;
+    private static final String NOBODYS = "-".repeat(64);
 
     private static final ThreadLocal<MessageDigest> DIGESTS = ThreadLocal.withInitial(Keys::newDigest);
 
@@ -28,6 +30,11 @@ public final class Keys {
     /** SHA-256 in hex. It needs no salt or stretching, because keys are long and random. */
     public static String hash(String key) {
         return HexFormat.of().formatHex(DIGESTS.get().digest(key.getBytes(StandardCharsets.UTF_8)));
+    }
+
+    /** The hash by which a caller's key is looked up. A key that is too short gets nobody's, even if the desk has its own. */
+    public static String hashOfPresented(String key) {
+        return key.length() < LENGTH_MIN ? NOBODYS : hash(key);
     }
 
     private static MessageDigest newDigest() {
@@ -48,6 +55,9 @@ public final class Keys {
 
     public static String checkedHash(String hash) {
         Refusal.require(hash.matches("[0-9a-fA-F]{64}"), "keyHash must be a key's SHA-256, as 64 hex digits");
+        Refusal.require(
+                Stream.of("", "\n", "\r\n").map(Keys::hash).noneMatch(hash::equalsIgnoreCase),
+                "keyHash is the SHA-256 of an empty key; check that the key was set before it was hashed");
         return hash.toLowerCase(Locale.ROOT);
     }
 }

@@ -32,6 +32,7 @@ final class Sheet {
 
     private final List<String> headings = new ArrayList<>();
     private final List<Row> rows = new ArrayList<>();
+    private final boolean mayHoldKeys;
     private final char separator;
     private final long headingLine;
 
@@ -40,6 +41,7 @@ final class Sheet {
 
     /** Refuses a column that is neither given here nor for notes: a misspelt limit must not pass for no limit. */
     Sheet(byte[] bytes, List<String> columns) {
+        mayHoldKeys = columns.contains("key");
         String text = Text.decode(bytes);
         Refusal.require(!text.isBlank(), "the file is empty; its first line must name the columns");
         Matcher heading = HEADING.matcher(text);
@@ -76,7 +78,7 @@ final class Sheet {
                 Refusal.require(earlier == null, row.text("name") + " is also on line " + earlier);
                 values.add(reader.apply(row));
             } catch (Refusal e) {
-                throw at(row.line, e.detail());
+                throw at(row.line, discreet(e.detail(), row.cells));
             }
         }
         return List.copyOf(values);
@@ -163,7 +165,10 @@ final class Sheet {
         if (column.isEmpty() && cell.matches("(?i)(note|remark|comment)s?")) {
             column = folded(cell);
         } else if (column.isEmpty() && !cell.isEmpty()) {
-            throw at(headingLine, "unknown column '" + cell + "'; the columns are " + String.join(", ", columns));
+            throw at(
+                    headingLine,
+                    "unknown column '" + discreet(cell, List.of(cell)) + "'; the columns are "
+                            + String.join(", ", columns));
         }
         if (!column.isEmpty() && has(column)) {
             throw at(headingLine, "there are two columns '" + column + "'");
@@ -186,6 +191,19 @@ final class Sheet {
             throw at(line, "the headings come again; delete this row");
         }
         rows.add(row);
+    }
+
+    /** A key may have slipped into any cell, so a complaint quotes none that could be one, whole or cut short. */
+    private String discreet(String complaint, List<String> cells) {
+        String told = complaint;
+        for (String cell : cells) {
+            if (mayHoldKeys && cell.length() >= Keys.LENGTH_MIN && !cell.contains(" ")) {
+                told = told.replaceAll(
+                        Pattern.quote(cell) + "|" + Pattern.quote(cell.substring(0, Keys.LENGTH_MIN)) + "[^' ]*",
+                        "[a long word]");
+            }
+        }
+        return told;
     }
 
     private static Refusal at(long line, String complaint) {

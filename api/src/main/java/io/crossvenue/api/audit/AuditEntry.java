@@ -22,23 +22,33 @@ public record AuditEntry(
         String address,
         int bytes,
         Details details) {
+    /** Stands for the hash of the router's own rescue key, which no desk has, and names its user. */
+    public static final String RESCUE_KEY = "rescue.key";
+
     /** Writes the rest of the line, on the trail's thread. All text from a client must pass through {@code scrub}. */
     public interface Details {
         void write(JsonOut out, UnaryOperator<String> scrub);
+
+        /** The entry that has these details, without whatever can be long in them. */
+        default AuditEntry shorten(AuditEntry whole) {
+            return whole;
+        }
     }
 
-    boolean hasValidKey() {
-        return desk.traderWithKeyHash(keyHash) != null;
+    public AuditEntry with(int otherBytes, Details otherDetails) {
+        return new AuditEntry(atMicros, event, desk, keyHash, usedKey, address, otherBytes, otherDetails);
+    }
+
+    /** Empty if the request had no valid key. */
+    String sender() {
+        Trader trader = desk.traderWithKeyHash(keyHash);
+        return trader != null ? trader.name() : keyHash.equals(RESCUE_KEY) ? RESCUE_KEY : "";
     }
 
     void write(JsonOut out, KeyScrubber keys) {
         keys.noteUse(usedKey, desk);
-        out.time("time", atMicros).text("event", event);
-        Trader trader = desk.traderWithKeyHash(keyHash);
-        if (trader != null) {
-            out.text("trader", trader.name());
-        }
-        if (trader != null || desk.revoked(keyHash)) {
+        out.time("time", atMicros).text("event", event).textIfAny("trader", sender());
+        if (desk.traderWithKeyHash(keyHash) != null || desk.revoked(keyHash)) {
             out.text("keyId", DeskJson.keyId(keyHash));
         }
         details.write(out.text("address", address), text -> keys.scrub(text, desk));

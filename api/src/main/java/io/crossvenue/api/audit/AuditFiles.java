@@ -17,18 +17,14 @@ import java.time.temporal.ChronoUnit;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,8 +34,6 @@ import org.slf4j.LoggerFactory;
  * writes a line that says so.
  */
 public final class AuditFiles implements AuditTrail, AutoCloseable {
-    static final int WAITING_BYTES_MAX = 32 << 20;
-
     /** Anyone can send these, so only so many are kept in a second. */
     static final int KEYLESS_MAX = 100;
 
@@ -52,8 +46,7 @@ public final class AuditFiles implements AuditTrail, AutoCloseable {
     private final AuditFolder folder;
     private final LongSupplier clockMicros;
     private final KeyScrubber keys = new KeyScrubber();
-    private final Queue<AuditEntry> waiting = new ConcurrentLinkedQueue<>();
-    private final AtomicLong waitingBytes = new AtomicLong();
+    private final AuditBacklog backlog = new AuditBacklog();
     private final AtomicInteger keyless = new AtomicInteger();
     private final AtomicReference<Gap> gap = new AtomicReference<>(Gap.NONE);
     private final ScheduledExecutorService thread =
@@ -90,11 +83,7 @@ public final class AuditFiles implements AuditTrail, AutoCloseable {
 
     @Override
     public void add(AuditEntry entry) {
-        if (waitingBytes.get() < WAITING_BYTES_MAX
-                && (entry.hasValidKey() || keyless.incrementAndGet() <= KEYLESS_MAX)) {
-            waitingBytes.addAndGet(ENTRY_BYTES + entry.bytes());
-            waiting.add(entry);
-        } else {
+        if ((entry.sender().isEmpty() && keyless.incrementAndGet() > KEYLESS_MAX) || !backlog.offer(entry)) {
             drop(entry);
         }
     }
@@ -125,8 +114,15 @@ public final class AuditFiles implements AuditTrail, AutoCloseable {
         if (syncs) {
             keyless.set(0);
         }
-        List<AuditEntry> entries =
-                Stream.generate(waiting::remove).limit(waiting.size()).toList();
+        int left = backlog.size();
+        do {
+            List<AuditEntry> batch = backlog.nextBatch();
+            left -= batch.size();
+            writeBatch(batch, syncs && left <= 0, last && left <= 0);
+        } while (left > 0);
+    }
+
+    private void writeBatch(List<AuditEntry> entries, boolean syncs, boolean last) {
         Gap dropped = gap.getAndSet(Gap.NONE);
         try {
             Buffer lines = lines(entries, dropped, last);
@@ -145,7 +141,6 @@ public final class AuditFiles implements AuditTrail, AutoCloseable {
             }
             failing = true;
         }
-        entries.forEach(entry -> waitingBytes.addAndGet(-ENTRY_BYTES - entry.bytes()));
         // It is opened afresh each second, in case an operator has moved it away.
         if (syncs || failing) {
             closeFile();

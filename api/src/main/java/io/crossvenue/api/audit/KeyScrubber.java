@@ -13,8 +13,8 @@ import java.util.regex.Pattern;
 final class KeyScrubber {
     private static final String HIDDEN = "[a key]";
     private static final Pattern ISSUED_KEY = Pattern.compile("cv_[0-9a-f]{16,}");
-    /** No call has this field, but an operator may try to set a key with it. */
-    private static final Pattern KEY_FIELD = Pattern.compile("(\"key\"\\s*:\\s*\")(?:\\\\.|[^\"\\\\])++");
+    /** An operator may try to set a key with either, and no desk knows that key yet. */
+    private static final Pattern KEY_FIELD = Pattern.compile("(\"key(?:Hash)?\"\\s*:\\s*\")(?:\\\\.|[^\"\\\\])++");
 
     private static final int USED_MAX = 100_000;
 
@@ -35,39 +35,9 @@ final class KeyScrubber {
 
     String scrub(String text, Desk desk) {
         // Whole words go first, since a key that nobody has used may begin like one that somebody has.
-        String scrubbed = hideWords(text, desk);
+        String scrubbed = KeyWords.replaceIn(text, desk, HIDDEN);
         scrubbed = used.replaceIn(scrubbed, HIDDEN);
-        scrubbed = scrubbed.contains("\"key\"") ? KEY_FIELD.matcher(scrubbed).replaceAll("$1" + HIDDEN) : scrubbed;
+        scrubbed = scrubbed.contains("\"key") ? KEY_FIELD.matcher(scrubbed).replaceAll("$1" + HIDDEN) : scrubbed;
         return scrubbed.contains("cv_") ? ISSUED_KEY.matcher(scrubbed).replaceAll(HIDDEN) : scrubbed;
-    }
-
-    /** A chosen key may hold separators, so each quoted text is tried whole as well as by its words. */
-    private static String hideWords(String text, Desk desk) {
-        String scrubbed = text;
-        int quoted = 0;
-        int word = 0;
-        for (int at = 0; at <= text.length(); at++) {
-            char next = at == text.length() ? '"' : text.charAt(at);
-            switch (next) {
-                case '"', '\'', '|' -> {
-                    scrubbed = quoted == word ? scrubbed : hideIfKey(scrubbed, text, quoted, at, desk);
-                    scrubbed = hideIfKey(scrubbed, text, word, at, desk);
-                    quoted = at + 1;
-                    word = at + 1;
-                }
-                case ' ', '\t', '\r', '\n', ',', '/', '?', '&', '=', '\\' -> {
-                    scrubbed = hideIfKey(scrubbed, text, word, at, desk);
-                    word = at + 1;
-                }
-                default -> {}
-            }
-        }
-        return scrubbed;
-    }
-
-    private static String hideIfKey(String scrubbed, String text, int from, int to, Desk desk) {
-        return to - from >= Keys.LENGTH_MIN && desk.traderWithKeyHash(Keys.hash(text.substring(from, to))) != null
-                ? scrubbed.replace(text.substring(from, to), HIDDEN)
-                : scrubbed;
     }
 }

@@ -19,16 +19,18 @@ import java.util.function.UnaryOperator;
  * An HTTP request and its answer, for the audit trail.
  *
  * @param terms the body, or nothing if it is not to be kept
+ * @param keepsDetail whether the words of a refusal are kept, which may quote the body
  */
 @SuppressWarnings("ArrayRecordComponent") // Nobody changes the bytes.
-record AuditedRequest(String method, String uri, byte[] terms, HttpAnswer answer) implements AuditEntry.Details {
+record AuditedRequest(String method, String uri, byte[] terms, HttpAnswer answer, boolean keepsDetail)
+        implements AuditEntry.Details {
+    private static final int SHORT_ANSWER_BYTES = 4 << 10;
     private static final JsonFactory JSON = new JsonFactory();
 
     /** No other field of an answer is kept. The rest would be long, and one holds a new key. */
     private static final Set<String> KEPT = Set.of(
             "status",
             "code",
-            "detail",
             "orderId",
             "version",
             "keyId",
@@ -39,14 +41,40 @@ record AuditedRequest(String method, String uri, byte[] terms, HttpAnswer answer
             "submit",
             "order");
 
+    AuditedRequest(String method, String uri, byte[] terms, HttpAnswer answer) {
+        this(method, uri, terms, answer, true);
+    }
+
+    /** Any cell of a sheet may hold a key that no desk knows yet. */
+    static AuditedRequest ofSheet(String method, String uri, HttpAnswer answer) {
+        return new AuditedRequest(method, uri, new byte[0], answer, false);
+    }
+
     /** The desk is the one that the request met, which still has a key that the request revoked. */
     void record(ApiThread apiThread, long arrivedNs, Desk desk, String keyHash, ConnectionWatch connection) {
         long arrivedMicros = apiThread.front().clockMicros() - (apiThread.loop().nowNs() - arrivedNs) / 1_000;
-        int bytes = uri.length() + terms.length + answer.body().length();
         apiThread
                 .audit()
                 .add(new AuditEntry(
-                        arrivedMicros, "http", desk, keyHash, connection.lastKey(), connection.address(), bytes, this));
+                        arrivedMicros,
+                        "http",
+                        desk,
+                        keyHash,
+                        connection.lastKey(),
+                        connection.address(),
+                        bytes(),
+                        this));
+    }
+
+    @Override
+    public AuditEntry shorten(AuditEntry whole) {
+        HttpAnswer kept = answer.body().length() <= SHORT_ANSWER_BYTES ? answer : HttpAnswer.empty(answer.status());
+        AuditedRequest brief = new AuditedRequest(method, uri, new byte[0], kept, false);
+        return whole.with(brief.bytes(), (out, scrub) -> brief.write(out.flag("shortened", true), scrub));
+    }
+
+    private int bytes() {
+        return uri.length() + terms.length + answer.body().length();
     }
 
     @Override
@@ -59,6 +87,10 @@ record AuditedRequest(String method, String uri, byte[] terms, HttpAnswer answer
                 .textIfAny("answer", gist.contains("detail") ? scrub.apply(gist) : gist);
     }
 
+    private boolean keeps(String field) {
+        return field.equals("detail") ? keepsDetail : KEPT.contains(field);
+    }
+
     private String gistOfAnswer() {
         StringWriter gist = new StringWriter();
         try (JsonParser in = JSON.createParser(answer.body().getBytes());
@@ -67,7 +99,7 @@ record AuditedRequest(String method, String uri, byte[] terms, HttpAnswer answer
             while (in.nextToken() != null
                     && !("createdAt".equals(in.currentName())
                             && in.getParsingContext().getNestingDepth() == 1)) {
-                if (in.currentToken() == JsonToken.FIELD_NAME && !KEPT.contains(in.currentName())) {
+                if (in.currentToken() == JsonToken.FIELD_NAME && !keeps(in.currentName())) {
                     in.nextToken();
                     in.skipChildren();
                 } else {

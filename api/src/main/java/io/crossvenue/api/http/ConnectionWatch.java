@@ -115,7 +115,7 @@ final class ConnectionWatch implements RequestFeed.Listener, SpareConnections.Co
     /** The hash of the request's key. A connection seldom changes its key, so the last hash is kept. */
     String keyHash(HttpServerRequest request) {
         String header = BearerKey.header(request);
-        return header == null ? Keys.hash(BearerKey.of(request)) : keyHash(header);
+        return header == null ? Keys.hashOfPresented(BearerKey.of(request)) : keyHash(header);
     }
 
     /** The key in the last Authorization header, valid or not. */
@@ -126,7 +126,7 @@ final class ConnectionWatch implements RequestFeed.Listener, SpareConnections.Co
     private String keyHash(String header) {
         if (authorization == null || !BearerKey.same(header, authorization)) {
             lastKey = BearerKey.in(header);
-            keyHash = Keys.hash(lastKey);
+            keyHash = Keys.hashOfPresented(lastKey);
             authorization = header;
         }
         return keyHash;

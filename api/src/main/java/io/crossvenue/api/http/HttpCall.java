@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One request that has passed the {@link RequestGate}. */
@@ -24,7 +25,8 @@ final class HttpCall {
     private final @Nullable RoutingContext context;
 
     private final String keyHash;
-    private final @Nullable Trader trader;
+    private final @Nullable Trader admitted;
+    private final Supplier<@Nullable Trader> authorize;
     private final Buffer body;
     private final Timing timing;
 
@@ -32,14 +34,16 @@ final class HttpCall {
             HttpServerRequest request,
             @Nullable RoutingContext context,
             String keyHash,
-            @Nullable Trader trader,
+            @Nullable Trader admitted,
+            Supplier<@Nullable Trader> authorize,
             Buffer body,
             Timing timing) {
         this.timing = timing;
         this.request = request;
         this.context = context;
         this.keyHash = keyHash;
-        this.trader = trader;
+        this.admitted = admitted;
+        this.authorize = authorize;
         this.body = body;
     }
 
@@ -54,20 +58,25 @@ final class HttpCall {
     /** For a job that no leader checks the age of, or that may take long. Throws a {@link Refusal} if it is too old to begin. */
     HttpCall begunAt(long nowMicros) {
         timing.requireInTime(nowMicros);
-        return new HttpCall(request, context, keyHash, trader, body, timing.ageless());
+        return new HttpCall(request, context, keyHash, admitted, authorize, body, timing.ageless());
     }
 
+    /**
+     * Throws a {@link Problem} if the key or the role has been lost since the call came. Ask anew for each call to the cluster: a
+     * leader looks only for changes that this router had not heard of by then.
+     */
     Trader trader() {
-        return Objects.requireNonNull(trader, "a public call has no trader");
+        return Objects.requireNonNull(authorize.get(), "a public call has no trader");
     }
 
     /** For a call that goes on for long: whether the key that it came with is still its trader's. */
     boolean keyValidIn(Desk desk) {
+        Trader was = Objects.requireNonNull(admitted, "a public call has no key");
         Trader owner = desk.traderWithKeyHash(keyHash);
         return owner != null
-                && owner.name().equals(trader().name())
-                && (owner.operator() || !trader().operator())
-                && (owner.seesAll() || !trader().seesAll());
+                && owner.name().equals(was.name())
+                && (owner.operator() || !was.operator())
+                && (owner.seesAll() || !was.seesAll());
     }
 
     String path(String name) {

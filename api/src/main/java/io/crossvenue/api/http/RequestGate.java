@@ -1,9 +1,11 @@
 package io.crossvenue.api.http;
 
 import io.crossvenue.api.ApiThread;
+import io.crossvenue.api.audit.AuditEntry;
 import io.crossvenue.api.http.Problem.HttpCode;
 import io.crossvenue.api.json.Words;
 import io.crossvenue.api.metrics.Metrics;
+import io.crossvenue.config.Keys;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.desk.Desk;
@@ -36,7 +38,8 @@ final class RequestGate implements Handler<RoutingContext> {
     /** A full batch of cancels is smaller, so it is never turned away. */
     private static final int UNCHARGED_BODY_BYTES = 8 << 10;
 
-    private static final String WRONG_KEY = "the key is unknown, or has been revoked";
+    private static final String WRONG_KEY =
+            "the key is unknown, or has been revoked, or has under " + Keys.LENGTH_MIN + " characters";
     private static final String KEY_NOT_HEARD_OF =
             "this router does not know the key, but may be behind the others; try another";
 
@@ -78,6 +81,7 @@ final class RequestGate implements Handler<RoutingContext> {
         private String keyHash = "";
         private Runnable giveBack = () -> {};
         private Timing timing = Timing.NONE;
+        private boolean byRescuer;
         private boolean working;
         private boolean answered;
 
@@ -196,6 +200,7 @@ final class RequestGate implements Handler<RoutingContext> {
             if (!keyHash.equals(local.rescueKeyHash())) {
                 throw unconfirmed();
             }
+            byRescuer = true;
             return new Trader(
                     stops() ? DeskStop.RESCUER : LocalRouter.RESCUE_KEY_FILE,
                     Role.OPERATOR,
@@ -334,20 +339,21 @@ final class RequestGate implements Handler<RoutingContext> {
 
         private CompletableFuture<HttpAnswer> answer(@Nullable Trader trader) {
             tellRevision(trader);
-            CompletableFuture<HttpAnswer> answer =
-                    operation.work().answer(new HttpCall(request, context, keyHash, trader, body, timing));
+            CompletableFuture<HttpAnswer> answer = operation
+                    .work()
+                    .answer(new HttpCall(request, context, keyHash, trader, this::authorize, body, timing));
             if (operation.pool() != null) {
                 watch.abandonIfClosed(answer);
             }
             return answer;
         }
 
-        /** A sheet of traders holds keys that no desk knows yet, so no sheet is kept. */
         private void audit(HttpAnswer answer) {
-            boolean keepsBody = !operation.id().startsWith("upload");
-            new AuditedRequest(
-                            request.method().name(), request.uri(), keepsBody ? body.getBytes() : new byte[0], answer)
-                    .record(apiThread, startNs, deskOnArrival, keyHash, watch);
+            String method = request.method().name();
+            AuditedRequest audited = operation.id().startsWith("upload")
+                    ? AuditedRequest.ofSheet(method, request.uri(), answer)
+                    : new AuditedRequest(method, request.uri(), body.getBytes(), answer);
+            audited.record(apiThread, startNs, deskOnArrival, byRescuer ? AuditEntry.RESCUE_KEY : keyHash, watch);
         }
 
         void fail(RuntimeException failure) {

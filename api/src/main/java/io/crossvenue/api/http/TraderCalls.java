@@ -13,6 +13,7 @@ import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.desk.Role;
 import io.crossvenue.core.desk.Trader;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -60,12 +61,20 @@ final class TraderCalls {
 
     CompletableFuture<HttpAnswer> upload(HttpCall call) {
         Desk desk = editor.desk();
+        String operator = call.trader().name();
         return new Upload<Trader>(editor, call, DeskChange.PutTraders::new, (in, row) -> in.trader(row.name()))
                 .save(
                         csv -> DeskCsv.traders(csv, desk),
                         TraderCalls::unchanged,
-                        List::of,
+                        changed -> List.of(ownLast(operator, changed)),
                         CompletableFuture::completedFuture);
+    }
+
+    /** No step is saved after one that takes the operator's own key or role. */
+    private static List<Trader> ownLast(String operator, List<Trader> rows) {
+        return rows.stream()
+                .sorted(Comparator.comparing(row -> row.name().equals(operator)))
+                .toList();
     }
 
     /** A caller that makes the key itself, and sends its hash, can repeat the call without making a second key. */

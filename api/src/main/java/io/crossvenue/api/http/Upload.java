@@ -88,7 +88,7 @@ final class Upload<T> {
         return stages;
     }
 
-    /** A step grows until it holds all of the rows that are valid only together, such as traders who swap roles. */
+    /** A step grows until it holds all of the rows that are valid only together. */
     private List<Step<T>> steps(Desk start, List<T> changed) {
         List<Step<T>> steps = new ArrayList<>();
         Desk desk = start;
@@ -153,14 +153,16 @@ final class Upload<T> {
     }
 
     private CompletableFuture<Desk> then(CompletableFuture<Desk> saved, Function<Desk, CompletableFuture<Desk>> next) {
-        return saved.thenCompose(desk -> next.apply(desk).exceptionally(failure -> {
-            Problem problem = Problem.of(failure);
-            throw desk.revision() == before.revision()
-                    ? problem
-                    : new Problem(
-                            RefusalCode.PARTLY_SAVED,
-                            "part of the file is saved, so send it again: " + problem.getMessage());
-        }));
+        return saved.thenCompose(desk -> CompletableFuture.completedFuture(desk)
+                .thenCompose(next)
+                .exceptionally(failure -> {
+                    Problem problem = Problem.of(failure);
+                    throw desk.revision() == before.revision()
+                            ? problem
+                            : new Problem(
+                                    RefusalCode.PARTLY_SAVED,
+                                    "part of the file is saved, so send it again: " + problem.getMessage());
+                }));
     }
 
     private static Desk after(Desk desk, DeskChange change) {

@@ -20,6 +20,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class AuditFilesTest {
@@ -104,16 +106,10 @@ class AuditFilesTest {
 
     @Test
     void whatAStalledWriterHasNoRoomForIsCounted() throws Exception {
-        CompletableFuture<Boolean> stalled = new CompletableFuture<>();
-        CompletableFuture<Boolean> resumed = new CompletableFuture<>();
         try (AuditFiles trail = open(ROOMY)) {
-            trail.add(new AuditEntry(DAY, "http", DESK, Keys.hash(KEY), KEY, "", 0, (out, scrub) -> {
-                stalled.complete(true);
-                resumed.join();
-            }));
-            stalled.join();
+            CompletableFuture<Boolean> resumed = stall(trail);
             IntStream.range(0, AuditFiles.KEYLESS_MAX + 3).forEach(n -> trail.add(entry("wrong", 0, "keyless")));
-            trail.add(entry(KEY, AuditFiles.WAITING_BYTES_MAX, "large"));
+            trail.add(entry(KEY, AuditBacklog.BYTES_MAX / 2, "large"));
             trail.add(entry(KEY, 0, "dropped"));
             resumed.complete(true);
             await("1970-01-02", "gap");
@@ -123,6 +119,41 @@ class AuditFilesTest {
                 .content()
                 .contains("large", "\"lines\":4")
                 .doesNotContain("dropped");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 40})
+    void tradersWhoFloodAStalledWriterCostAnotherNeitherALineNorItsTerms(int flooders) throws Exception {
+        List<Trader> traders = IntStream.range(0, flooders)
+                .mapToObj(n -> new Trader("T" + n, Role.TRADER, List.of(Keys.hash("key " + n)), Limits.UNSET))
+                .toList();
+        Desk desk = Desk.of(new DeskChange.PutTraders(traders));
+        try (AuditFiles trail = open(ROOMY)) {
+            CompletableFuture<Boolean> resumed = stall(trail);
+            for (int n = 0; n < 200_000; n++) {
+                String hash = traders.get(n % flooders).keyHashes().get(0);
+                trail.add(
+                        new AuditEntry(DAY, "http", desk, hash, "", "", n < 1_000 ? 60_000 : 500, (out, scrub) -> {}));
+            }
+            IntStream.range(0, 40).forEach(n -> trail.add(entry(KEY, 1_000, "anns order")));
+            resumed.complete(true);
+            await("1970-01-02", "gap");
+        }
+
+        assertThat(Files.readAllLines(file("1970-01-02")))
+                .filteredOn(line -> line.contains("anns order"))
+                .hasSize(40);
+    }
+
+    private static CompletableFuture<Boolean> stall(AuditFiles trail) {
+        CompletableFuture<Boolean> stalled = new CompletableFuture<>();
+        CompletableFuture<Boolean> resumed = new CompletableFuture<>();
+        trail.add(new AuditEntry(DAY, "http", DESK, Keys.hash(KEY), KEY, "", 0, (out, scrub) -> {
+            stalled.complete(true);
+            resumed.join();
+        }));
+        stalled.join();
+        return resumed;
     }
 
     @Test

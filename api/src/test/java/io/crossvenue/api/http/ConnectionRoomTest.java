@@ -208,7 +208,7 @@ class ConnectionRoomTest {
             strings = {
                 "GET /v1/status HTTP/1.1\r\nX-Slow: ",
                 "GET /v1/health HTTP/1.1\r\nHost: a\r\n\r\nGET /v1/status HTTP/1.1\r\nX-Slow: ",
-                "POST /v1/orders HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer alice-key\r\nContent-Length: 60000\r\n\r\n"
+                "POST /v1/orders HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer alice-key-for-tests\r\nContent-Length: 60000\r\n\r\n"
             })
     void aRequestThatComesAByteAtATimeIsCutOff(String start) throws IOException {
         Duration brief = Duration.ofMillis(200);

@@ -17,6 +17,7 @@ import io.crossvenue.core.desk.DeskHistory;
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.desk.Revision;
+import io.crossvenue.core.desk.Trader;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.money.FeeRates;
 import io.crossvenue.core.money.FeeSchedule;
@@ -28,6 +29,7 @@ import io.crossvenue.router.call.Timing;
 import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -198,15 +200,22 @@ class DeskEditorTest {
     }
 
     @Test
-    void rowsThatAreValidOnlyTogetherAreSavedTogether() {
+    void theLastOperatorCanHandOverInOneLongSheet() {
         String csv = IntStream.range(0, 600)
                 .mapToObj(n -> "t" + n + ",trader,\n")
                 .collect(Collectors.joining(
                         "", "name,role,key\noperator,trader,\n", "heir,operator,a-long-enough-key\n"));
+        List<Desk> steps = new CopyOnWriteArrayList<>();
+        server.front.onDeskChange(() -> steps.add(server.front.desk));
 
         assertThat(server.call("POST", "/v1/admin/traders", OPERATOR, csv).statusCode())
                 .isEqualTo(200);
-        assertThat(server.front.desk.revision()).isEqualTo(2);
+        assertThat(steps).isNotEmpty().allMatch(desk -> desk.traders().stream().anyMatch(Trader::operator));
+        assertThat(server.front.desk.traders())
+                .hasSize(604)
+                .filteredOn(Trader::operator)
+                .extracting(Trader::name)
+                .containsExactly("heir");
     }
 
     @Test

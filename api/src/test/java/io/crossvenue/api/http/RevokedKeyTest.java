@@ -5,14 +5,25 @@ import static io.crossvenue.api.http.ScriptedFront.OPERATOR;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crossvenue.config.Keys;
 import io.crossvenue.core.Refusal;
+import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.Limits;
+import io.crossvenue.core.desk.Role;
+import io.crossvenue.core.desk.Trader;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.util.Base64;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The router's own copy of the desk still has the key. */
 class RevokedKeyTest {
@@ -102,6 +113,83 @@ class RevokedKeyTest {
 
             assertThat(server.call("POST", "/v1/orders", "just-issued", "{}").statusCode())
                     .isEqualTo(503);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"traders,false", "traders,true", "contracts,false", "contracts,true"})
+    void anUploadSavesNoStepAfterItsOperatorHasLostTheKeyOrTheRole(String rows, boolean demoted) {
+        try (TestServer server = new TestServer()) {
+            Trader other = new Trader("other", Role.OPERATOR, List.of("a".repeat(64)), Limits.UNSET);
+            Desk before = server.front
+                    .change("operator", new DeskChange.PutTraders(List.of(other)))
+                    .join();
+            DeskChange loss = demoted
+                    ? new DeskChange.PutTraders(
+                            List.of(before.trader("operator").with(Role.TRADER)))
+                    : new DeskChange.RevokeKey("operator", "");
+            server.front.onDeskChange(() -> {
+                if (server.front.desk().revision() == before.revision() + 1) {
+                    server.front.change("other", loss).join();
+                }
+            });
+
+            HttpResponse<String> answer = server.call("POST", "/v1/admin/" + rows, OPERATOR, "name\n" + manyRows(""));
+
+            assertThat(answer.body()).contains("partly-saved", "key");
+            assertThat(server.front.desk().revision()).isEqualTo(before.revision() + 2);
+        }
+    }
+
+    @Test
+    void aSheetThatReplacesItsOwnOperatorsKeyIsSavedWhole() {
+        try (TestServer server = new TestServer()) {
+            String sheet = "name,key\noperator," + Keys.newKey() + "\n" + manyRows(",");
+
+            assertThat(server.call("POST", "/v1/admin/traders", OPERATOR, sheet).body())
+                    .contains("\"changed\":301");
+            assertThat(server.get("/v1/me", OPERATOR).statusCode()).isEqualTo(401);
+        }
+    }
+
+    private static String manyRows(String ending) {
+        return IntStream.range(0, 300).mapToObj(n -> "N" + n + ending + "\n").collect(Collectors.joining());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "x", "fifteen-letters"})
+    void aKeyThatIsTooShortIsNobodysEvenIfTheDeskHasItsHash(String key) {
+        try (TestServer server = new TestServer()) {
+            server.front
+                    .change("operator", new DeskChange.AddKey("alice", Keys.hash(key)))
+                    .join();
+            String offer = "bearer."
+                    + Base64.getUrlEncoder().withoutPadding().encodeToString(key.getBytes(StandardCharsets.UTF_8));
+
+            assertThat(server.send(server.request("GET", "/v1/me", null, "").header("Sec-WebSocket-Protocol", offer))
+                            .join()
+                            .statusCode())
+                    .isEqualTo(401);
+            assertThat(server.get("/v1/me", key).statusCode()).isEqualTo(401);
+            // A connection's later submits take a shorter way.
+            server.call("POST", "/v1/orders", ALICE, TestServer.ORDER);
+            assertThat(server.call("POST", "/v1/orders", key, TestServer.ORDER).statusCode())
+                    .isEqualTo(401);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "\n", "\r\n"})
+    void theHashOfNoKeyIsRefused(String nothing) {
+        try (TestServer server = new TestServer()) {
+            String hash = Keys.hash(nothing);
+
+            assertThat(server.call("POST", "/v1/admin/traders/bob/keys", OPERATOR, "{\"keyHash\":\"" + hash + "\"}")
+                            .body())
+                    .contains("empty key");
+            assertThat(server.call("POST", "/v1/admin/traders", OPERATOR, "name,keyHash\nbob," + hash)
+                            .body())
+                    .contains("empty key");
         }
     }
 

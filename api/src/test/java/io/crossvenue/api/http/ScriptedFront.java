@@ -65,9 +65,9 @@ import java.util.stream.IntStream;
 /** A cluster that answers as a test tells it to, and remembers what it was asked. */
 final class ScriptedFront implements Front {
     static final Cursor OPENED_AT = new Cursor(List.of(-5L));
-    static final String ALICE = "alice-key";
-    static final String BOB = "bob-key";
-    static final String OPERATOR = "operator-key";
+    static final String ALICE = "alice-key-for-tests";
+    static final String BOB = "bob-key-for-tests";
+    static final String OPERATOR = "operator-key-for-tests";
 
     final List<Terms> submitted = new CopyOnWriteArrayList<>();
     final BlockingQueue<StreamListener> streams = new LinkedBlockingQueue<>();

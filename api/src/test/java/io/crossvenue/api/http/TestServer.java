@@ -3,6 +3,7 @@ package io.crossvenue.api.http;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.crossvenue.api.ApiThread;
+import io.crossvenue.api.audit.AuditTrail;
 import io.crossvenue.api.metrics.Metrics;
 import io.crossvenue.config.Keys;
 import io.crossvenue.core.venue.Guarantees;
@@ -40,7 +41,7 @@ final class TestServer implements LocalRouter, AutoCloseable {
     static final ObjectMapper JSON = new ObjectMapper();
     static final String ORDER =
             "{\"clientOrderId\":\"a\",\"contract\":\"C0\",\"side\":\"buy\",\"size\":100,\"limit\":\"0.53\",\"timeInForce\":\"ioc\"}";
-    static final String RESCUE_KEY = "rescue-key";
+    static final String RESCUE_KEY = "rescue-key-for-tests";
     static final String PEER = "http://127.0.0.1:8101";
 
     final ScriptedFront front = new ScriptedFront();
@@ -49,6 +50,7 @@ final class TestServer implements LocalRouter, AutoCloseable {
     /** Old placements that a router which was paused still has when a command comes. */
     final List<Placement> heardFirst = new CopyOnWriteArrayList<>();
 
+    volatile AuditTrail trail = AuditTrail.NONE;
     volatile EventLoop eventLoop;
     volatile Guarantees guarantees = Guarantees.ALL;
     private volatile Placement placement = new Membership(
@@ -77,7 +79,7 @@ final class TestServer implements LocalRouter, AutoCloseable {
 
     private ApiThread apiThread(EventLoop loop) {
         eventLoop = eventLoop == null ? loop : eventLoop;
-        return new ApiThread(host.adopt(loop), front, host.newRandom());
+        return new ApiThread(host.adopt(loop), front, host.newRandom()).with(entry -> trail.add(entry));
     }
 
     static JsonNode json(HttpResponse<String> answer) throws IOException {

@@ -1,0 +1,88 @@
+package io.crossvenue.api.audit;
+
+import io.crossvenue.config.Keys;
+import io.crossvenue.core.desk.Desk;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Finds valid keys by their hashes alone, where a text has them as words of their own. It reads the text once. */
+final class KeyWords {
+    private static final String QUOTES = "\"'|";
+    private static final String SPACES = " \t\r\n";
+    private static final String PUNCTUATION = ",;:/?&=\\";
+
+    /** A chosen key may hold punctuation, so a word is also tried together with those before it, up to this many in all. */
+    private static final int JOINED_MAX = 8;
+
+    /** Three characters for each, as in a URL. */
+    private static final int SPELT_LENGTH_MAX = 3 * Keys.LENGTH_MAX;
+
+    private static final Pattern ESCAPE = Pattern.compile("(?:%|\\\\u00)(\\p{XDigit}{2})|\\\\(.)");
+
+    private KeyWords() {}
+
+    static String replaceIn(String text, Desk desk, String replacement) {
+        BitSet keys = placesOfKeys(text, desk);
+        StringBuilder replaced = new StringBuilder();
+        int copied = 0;
+        for (int from = keys.nextSetBit(0); from >= 0; from = keys.nextSetBit(copied)) {
+            replaced.append(text, copied, from).append(replacement);
+            copied = keys.nextClearBit(from);
+        }
+        return copied == 0 ? text : replaced.append(text, copied, text.length()).toString();
+    }
+
+    private static BitSet placesOfKeys(String text, Desk desk) {
+        BitSet keys = new BitSet();
+        Deque<Integer> starts = new ArrayDeque<>(List.of(0));
+        int quoted = 0;
+        for (int at = 0; at <= text.length(); at++) {
+            char next = at == text.length() ? '"' : text.charAt(at);
+            boolean endsQuote = QUOTES.indexOf(next) >= 0;
+            boolean endsWords = endsQuote || SPACES.indexOf(next) >= 0;
+            if (!endsWords && PUNCTUATION.indexOf(next) < 0) {
+                continue;
+            }
+            if (endsQuote && starts.element() != quoted) {
+                starts.add(quoted);
+            }
+            for (int from : starts) {
+                if (at - from >= Keys.LENGTH_MIN
+                        && at - from <= SPELT_LENGTH_MAX
+                        && spellsKey(text.substring(from, at), desk)) {
+                    keys.set(from, at);
+                }
+            }
+            if (endsWords) {
+                starts.clear();
+            } else if (starts.size() == JOINED_MAX) {
+                starts.remove();
+            }
+            starts.add(at + 1);
+            quoted = endsQuote ? at + 1 : quoted;
+        }
+        return keys;
+    }
+
+    private static boolean spellsKey(String word, Desk desk) {
+        return isKey(word, desk) || ((word.contains("%") || word.contains("\\")) && isKey(unescaped(word), desk));
+    }
+
+    /** Unlike a decoder of URLs or of JSON, it takes a piece of either, however that was cut. */
+    private static String unescaped(String word) {
+        return ESCAPE.matcher(word)
+                .replaceAll(escape -> Matcher.quoteReplacement(
+                        escape.group(1) == null
+                                ? escape.group(2)
+                                : Character.toString(HexFormat.fromHexDigits(escape.group(1)))));
+    }
+
+    private static boolean isKey(String word, Desk desk) {
+        return desk.traderWithKeyHash(Keys.hash(word)) != null;
+    }
+}
