@@ -28,6 +28,8 @@ class PullCommandTest {
         ApiDescription api = routers.get(0);
         terminal.json("buy C0 100 0.40 --tif gtc");
         terminal.await("list --json", "\"state\":\"working\"");
+        // A cold start may have cost the order a first child, so they are not counted.
+        List<String> children = childIds();
         api.call(404, operator, "getPull", "");
         api.call(403, CLUSTER.key(0), "pullChildren", "");
         assertThat(terminal.refused("admin pull 0")).contains("admin kill desk");
@@ -55,9 +57,10 @@ class PullCommandTest {
         }
         terminal.await("admin health", "Kill switches that are on");
         terminal.await("list", "cancelled");
-        // A cold venue may have refused a first child as too late.
-        assertThat(terminal.json("list").at("/orders/0/children"))
-                .filteredOn(child -> !child.path("reason").asText().equals("too-late"))
-                .hasSize(1);
+        assertThat(childIds()).isNotEmpty().isEqualTo(children);
+    }
+
+    private List<String> childIds() throws Exception {
+        return terminal.json("list").at("/orders/0/children").findValuesAsText("id");
     }
 }
