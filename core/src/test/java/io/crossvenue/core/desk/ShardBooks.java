@@ -65,7 +65,7 @@ final class ShardBooks {
             books.put(
                     trader + "'s stakes",
                     view.stakes(desk()).stream()
-                            .map(stake -> List.of(stake.contract(), stake.venue(), stake.cost(), stake.cashMicros()))
+                            .map(stake -> List.of(stake.contract(), stake.venue(), stake.cost()))
                             .collect(Collectors.toSet()));
             books.put(trader + "'s total", view.retired());
         }
