@@ -38,7 +38,6 @@ public final class AuditFiles implements AuditTrail, AutoCloseable {
     static final int KEYLESS_MAX = 100;
 
     private static final Logger LOG = LoggerFactory.getLogger(AuditFiles.class);
-    private static final int ENTRY_BYTES = 256;
     private static final long WRITE_EVERY_MILLIS = 50;
     private static final int WRITES_FOR_A_SYNC = 20;
     private static final String STOP_ENDING = "\"event\":\"stop\"}\n";
