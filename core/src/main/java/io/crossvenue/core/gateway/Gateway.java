@@ -214,7 +214,7 @@ public final class Gateway {
 
     /** How long it would take to send the venue so many children. */
     public long sendingNs(int children) {
-        return (long) (children * MESSAGES_PER_CHILD * 1e9 / messagesPerSec());
+        return (long) (children * MESSAGES_PER_CHILD * 1e9 / likelyMessagesPerSec());
     }
 
     /** A child that leaves now meets the book no earlier than this, on the venue's clock. */
@@ -345,6 +345,16 @@ public final class Gateway {
     /** This shard's share of the venue's limit, as configured: refusals lower it for too short a time to plan by. */
     public double messagesPerSec() {
         return poller.scheduler.messagesPerSec();
+    }
+
+    /** The whole limit, which this shard gets while no other needs its part. */
+    public double mostMessagesPerSec() {
+        return shards * messagesPerSec();
+    }
+
+    /** The shards keep their unspent messages level, so while this one has some, no other is pressed. */
+    public double likelyMessagesPerSec() {
+        return outOfMessages() ? messagesPerSec() : mostMessagesPerSec();
     }
 
     /** One for each of the venue's limits, in the same order on every shard. */

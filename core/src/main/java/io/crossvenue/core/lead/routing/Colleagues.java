@@ -221,11 +221,11 @@ public final class Colleagues {
                 .filter(child -> !losses.neverArrived(book, child));
     }
 
-    /** How long it should take to have so many cancels confirmed. */
+    /** How long it should take to have so many cancels confirmed. Other shards pass their messages on to cancels that wait. */
     private long cancelsNs(Book book, int count) {
         return losses.slowRoundTripNs(book)
                 + (long)
-                        (1_000.0 * Time.MILLIS * count / liquidity.gateway(book).messagesPerSec());
+                        (1_000.0 * Time.MILLIS * count / liquidity.gateway(book).mostMessagesPerSec());
     }
 
     /** Whether the venue itself will cancel so many children as the taker reaches them. */

@@ -36,7 +36,8 @@ final class Offers {
 
     /**
      * Whether the book's size counts in the order's split: its venue is ready, or the order has time to wait until it is.
-     * It has not if the older orders that wait there need all of the venue's messages in that time.
+     * It has not if the older orders that wait there need all of the venue's messages in that time. Only this
+     * shard's own part of those is sure to come.
      */
     boolean counts(Taker taker, Book book) {
         return (liquidity.ready(book) || worthWaitingFor(taker, book)) && mayTake(taker, book);
@@ -45,10 +46,12 @@ final class Offers {
     private boolean worthWaitingFor(Taker taker, Book book) {
         long waitNs = taker.time().waitNs();
         Gateway gateway = liquidity.gateway(book);
-        return liquidity.expected(book)
-                && gateway.worthWaiting(waitNs)
-                && (gateway.sureToHaveRoom() || othersCanWait(taker, book))
-                && liquidity.queues.ahead(book.venue(), taker.number()) < gateway.messagesPerSec() * waitNs / 1e9;
+        if (!liquidity.expected(book) || !gateway.worthWaiting(waitNs)) {
+            return false;
+        }
+        int ahead = liquidity.queues.ahead(book.venue(), taker.number());
+        boolean sure = gateway.sureToHaveRoom() && ahead < gateway.messagesPerSec() * waitNs / 1e9;
+        return sure || (ahead < gateway.mostMessagesPerSec() * waitNs / 1e9 && othersCanWait(taker, book));
     }
 
     private boolean mayTake(Taker taker, Book book) {

@@ -1,0 +1,15 @@
+# A burst on one shard paid more than it had to
+
+**Found by** a model-run tester of routing.
+
+**How it showed.** Four shards shared 60 messages a second. Of 150 orders in one contract, a third paid 10 cents more, though the cheap venue could have served all in half of their time.
+
+**Cause.** The queue for a venue was bounded by the shard's equal part of the limit, although idle shards pass theirs on.
+
+**Fix.** As many orders wait as the whole limit could serve. Those beyond the shard's own part wait only while the other venues could still serve them, since the rest may never come. Colleagues step aside by the whole limit too. Early withdrawals still go by the shard's own part, because a late one would break a promise.
+
+We did not measure the rate that a shard has been getting. It is unknown when a burst begins, which is when it matters.
+
+**Cost.** When every shard is pressed, orders that used to take the next best price at once now wait first, for up to their time.
+
+**Test.** `SharedLimitTest`.
