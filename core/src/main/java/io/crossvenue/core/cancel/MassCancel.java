@@ -39,7 +39,9 @@ public record MassCancel(
     }
 
     public boolean covers(Order order) {
-        return orders.covers(order.key(), order.terms()) && follows(order);
+        return orders.covers(order.key(), order.terms())
+                && follows(order)
+                && !(sparesOperators && order.isOperatorsClose());
     }
 
     /** One engine's requests go by their Logons and their places on a connection, and dates decide only the rest. */

@@ -85,4 +85,10 @@ public final class StandingCancels {
         ids.requireNone(key, atMicros);
         leases.requireLive(key, terms);
     }
+
+    /** The same for an operator's close, whose id its trader cannot bar. */
+    public void checkClose(OrderKey key, Terms terms) {
+        dismissed.requireNone(key);
+        leases.requireLive(key, terms);
+    }
 }

@@ -49,9 +49,9 @@ final class Admission {
         this.time = time;
     }
 
-    void submit(OrderKey key, Terms terms) {
+    void submit(OrderKey key, Terms terms, String by) {
         List<Book> books = booksOf(key.contract(), terms);
-        rate(key.trader());
+        rate(key, by);
         if (proposals.ledger().orders().openCount() >= OPEN_ORDERS_MAX) {
             throw new Refusal(RefusalCode.NO_CAPACITY, "this shard already has " + OPEN_ORDERS_MAX + " open orders");
         }
@@ -68,8 +68,8 @@ final class Admission {
         }
     }
 
-    void amend(Order order, Amendment amendment) {
-        rate(order.key().trader());
+    void amend(Order order, Amendment amendment, String by) {
+        rate(order.key(), by);
         Terms wanted = amendment.applyTo(Objects.requireNonNullElse(order.amending(), order.terms()));
         if (!order.isFinal() && order.stop() == null && RiskCheck.mayAddRisk(order, wanted)) {
             check(order.key(), wanted);
@@ -131,7 +131,9 @@ final class Admission {
         return liquidity.books(contract, terms);
     }
 
-    private void rate(String trader) {
+    /** An operator's request in a trader's name counts against the operator's own rate. */
+    private void rate(OrderKey key, String by) {
+        String trader = by.isEmpty() ? key.trader() : by;
         int perSec = proposals.ledger().desk().limitsOf(trader).messagesPerSec();
         if (perSec == 0) {
             return;

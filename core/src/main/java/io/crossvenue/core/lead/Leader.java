@@ -232,7 +232,7 @@ public final class Leader {
     public Order submit(OrderKey key, Terms terms, Command.Checked checked, long decidedAtMicros, String by) {
         time.hold();
         try {
-            admission.submit(key, terms);
+            admission.submit(key, terms, by);
             TakingPlan plan = routing.survey.plan(key.trader(), key.contract(), terms);
             Arrival arrival = routing.survey.arrival(plan);
             Command.Submit submit = new Command.Submit(key, terms, checked, arrival, decidedAtMicros);
@@ -253,7 +253,7 @@ public final class Leader {
         // The key is looked up first, since an order may have had a thousand amendments.
         if (ahead().orders().byKey(order.keyOf(amendment)) == null
                 || !order.amendments().contains(amendment)) {
-            admission.amend(order, amendment);
+            admission.amend(order, amendment, by);
         }
         boolean amended = propose(new Command.Amend(order.number(), amendment, checked, by, date));
         if (amended) {

@@ -39,7 +39,11 @@ final class OrderChanges {
             // Not yet a final refusal, since a later leader's stamps may be earlier than this one.
             throw new Refusal(Kind.UNAVAILABLE, "enterBy has passed; repeat the submit for a final answer");
         }
-        ledger.cancels().checkSubmit(key, terms, atMicros);
+        if (operator.isEmpty()) {
+            ledger.cancels().checkSubmit(key, terms, atMicros);
+        } else {
+            ledger.cancels().checkClose(key, terms);
+        }
         RiskCheck.enterBy(ledger.desk().limitsOf(key.trader()), terms, atMicros);
         ContractState.requireOpen(ledger.desk(), key.contract(), atMicros);
         RiskCheck.order(ledger, key, terms, submit.checked().holding(), 0, !operator.isEmpty());
@@ -62,7 +66,7 @@ final class OrderChanges {
                 List.of(),
                 List.of(),
                 terms.immediate() ? submit.arrival() : RequestFormat.packed(submit.arrival()),
-                operator.isEmpty() ? List.of() : List.of(new Note(atMicros, operator, "entered for the trader")),
+                operator.isEmpty() ? List.of() : List.of(Note.ofClose(atMicros, operator)),
                 atMicros,
                 atMicros,
                 ledger.version() + 1,

@@ -109,6 +109,13 @@ public record Order(
         return Math.max(0, terms.size() - reserved());
     }
 
+    /** Whether an operator entered it in the trader's name. */
+    public boolean isOperatorsClose() {
+        return !notes.isEmpty()
+                && notes.get(0)
+                        .equals(Note.ofClose(createdAtMicros, notes.get(0).by()));
+    }
+
     public boolean isFinal() {
         return status.isFinal();
     }

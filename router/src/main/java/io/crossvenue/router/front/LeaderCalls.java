@@ -117,8 +117,7 @@ final class LeaderCalls {
             Refusal noRoom = noRoom(call);
             if (noRoom != null) {
                 return CompletableFuture.failedFuture(noRoom);
-            } else if (call instanceof Call.Submit submit
-                    && !throttle.admits(submit.key().trader(), submits, nowNs)) {
+            } else if (call instanceof Call.Submit submit && !throttle.admits(by, submits, nowNs)) {
                 host.count(RouterEvent.OVERLOADED);
                 CompletableFuture<T> refused = new CompletableFuture<>();
                 turnAway(submit, refused::completeExceptionally);

@@ -3,6 +3,7 @@ package io.crossvenue.router.shard.leader;
 import io.crossvenue.core.ChangeDate;
 import io.crossvenue.core.cancel.CancelAllBars;
 import io.crossvenue.core.cancel.MassCancel;
+import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.ledger.CancelCommand;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.order.FixOrigin.SessionLogon;
@@ -40,7 +41,7 @@ public record CancelReach(CancelCommand.CancelAll command, boolean leavesDoubt) 
                 call.behind(),
                 epoch == null ? null : new SessionLogon(epoch.session().senderCompId(), epoch.logon()),
                 call.name().resent(),
-                false);
+                ledger.desk().kills().contains(new Kill(Kill.Scope.TRADER, trader)));
         // A repeat stops nothing more, so it leaves the doubt of its first attempt.
         ChangeDate first = bars.firstDateOf(new CancelAllBars.Bar(call.orders(), date, call.name()));
         return new CancelReach(

@@ -4,6 +4,7 @@ import io.crossvenue.core.Invariant;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.Refusal.Kind;
 import io.crossvenue.core.RefusalCode;
+import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.history.History;
 import io.crossvenue.core.ledger.CancelCommand;
 import io.crossvenue.core.ledger.Command;
@@ -103,8 +104,7 @@ public final class OrderHandler {
                         deadline.enter(call.terms(), () -> {
                             LastWord lastWord = context.lastWord(caller);
                             deadline.requireNoLostRepeat(call.terms(), lastWord.timing());
-                            lastWord.checkSubmit(ahead().cancels().cancelAlls(), key, call.terms());
-                            lastWord.checkName(ahead().cancels().ruledOut(), key);
+                            checkLastWord(caller, call, lastWord);
                             budget.checkSubmit(ahead().orders());
                             budget.checkPosition(ahead().positions(), key);
                             return term.leader.submit(
@@ -121,6 +121,31 @@ public final class OrderHandler {
                         "clientOrderId is already used by order " + earlier.id() + ", with other terms");
             }
         });
+    }
+
+    /** What a trader has said since does not overtake an operator's close. */
+    private void checkLastWord(Caller caller, Call.Submit call, LastWord lastWord) {
+        if (isFrom(caller, call.key().trader())) {
+            lastWord.checkSubmit(ahead().cancels().cancelAlls(), call.key(), call.terms());
+            lastWord.checkName(ahead().cancels().ruledOut(), call.key());
+        } else {
+            lastWord.checkAge();
+        }
+    }
+
+    private static boolean isFrom(Caller caller, String trader) {
+        return caller.by().isEmpty() || caller.by().equals(trader);
+    }
+
+    private void requireMayChange(Caller caller, Order order) {
+        String trader = order.key().trader();
+        if (order.isOperatorsClose()
+                && isFrom(caller, trader)
+                && ahead().desk().kills().contains(new Kill(Kill.Scope.TRADER, trader))) {
+            throw new Refusal(
+                    RefusalCode.KILL_SWITCH,
+                    "an operator entered this close, and you cannot change it while your kill switch is on");
+        }
     }
 
     private void requireNotForgotten(OrderKey key) {
@@ -224,8 +249,8 @@ public final class OrderHandler {
 
     private void stop(Caller caller, Order order, @Nullable String cancelId) {
         if (!order.isFinal()) {
-            boolean own =
-                    caller.by().isEmpty() || caller.by().equals(order.key().trader());
+            requireMayChange(caller, order);
+            boolean own = isFrom(caller, order.key().trader());
             term.leader.propose(
                     new OrderEdit.StopOrder(order.number(), own ? Stop.TRADER : Stop.OPERATOR, caller.by(), cancelId));
         }
@@ -251,6 +276,7 @@ public final class OrderHandler {
                                 ? new Refusal(RefusalCode.ID_IN_USE, "amendId is already in use")
                                 : new Refusal(RefusalCode.ORDER_ENDED, "the order has ended");
                     }
+                    requireMayChange(caller, order);
                     amendment.applyTo(order.terms()).checked(); // Which limits are valid depends on the side.
                     LastWord lastWord = context.lastWord(caller);
                     raiseEpoch(caller);

@@ -108,7 +108,7 @@ final class LeaderService {
             if (history.reopening().closed()) {
                 history.reopening().await(caller, () -> take(caller));
             } else {
-                queue.offer(submit.key().trader(), submit.key().contract(), caller);
+                queue.offer(caller.by(), submit.key().contract(), caller);
             }
         } else if (caller.envelope().call() instanceof Call.RuleOut ruleOut
                 && history.reopening().closed()
