@@ -4,6 +4,7 @@ import io.crossvenue.core.ChangeDate;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.Terms;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -13,7 +14,7 @@ public final class CancelAllBars {
     /** Longer than a submit can wait after its decision and still enter: 30 s over HTTP, and 2 minutes by a clock as far off over FIX. */
     public static final long KEPT_MICROS = 300_000_000;
 
-    /** For each trader. Past it the older half become one bar on all the trader's orders, so no cancel is refused for room. */
+    /** For each trader. Past it the older half are merged, so no cancel is refused for room. */
     static final int BARS_MAX = 1_000;
 
     /** For each trader, which makes 100,000 cancels whose repeats are recognised. */
@@ -52,6 +53,42 @@ public final class CancelAllBars {
 
         /** No bar is later. It spares most submits a search. */
         long latestMicros;
+
+        /** The oldest bars become one for each selection or, if that would save little, one on all the trader's orders. */
+        void fold(int count, boolean keepsSelections) {
+            List<Bar> older = bars.subList(0, count);
+            FoldedCancels fold = FoldedCancels.of(older);
+            Map<OrderSelection, Long> latest = new LinkedHashMap<>();
+            older.forEach(bar -> latest.merge(bar.orders, bar.date.latestMicros(), Math::max));
+            if (!keepsSelections || latest.size() > count / 2) {
+                latest.clear();
+                latest.put(OrderSelection.allOf(fold.trader()), fold.throughMicros());
+            }
+            older.clear();
+            latest.forEach((orders, micros) -> older.add(new Bar(orders, ChangeDate.at(micros), RequestName.NONE)));
+            folds.add(fold);
+            if (folds.size() > FOLDS_MAX) {
+                folds.remove(0);
+            }
+        }
+
+        int fingerprints() {
+            return folds.stream().mapToInt(fold -> fold.fingerprints().size()).sum();
+        }
+
+        /** A first fold with no fingerprints stands for the cancels that were forgotten. */
+        void forgetDownTo(int most) {
+            int dropped = 0;
+            long throughMicros = 0;
+            for (int left = fingerprints(); left > most; dropped++) {
+                left -= folds.get(dropped).fingerprints().size();
+                throughMicros = Math.max(throughMicros, folds.get(dropped).throughMicros());
+            }
+            if (dropped > 0) {
+                folds.set(0, new FoldedCancels(folds.get(0).trader(), throughMicros, List.of()));
+                folds.subList(1, dropped).clear();
+            }
+        }
     }
 
     public CancelAllBars(List<Bar> stored, List<FoldedCancels> folds) {
@@ -94,27 +131,41 @@ public final class CancelAllBars {
         OfTrader own = byTrader.get(trader);
         return nowMicros - date.latestMicros() >= KEPT_MICROS / 2
                 || (own != null
-                        && own.folds.size() == FOLDS_MAX
+                        && !own.folds.isEmpty()
+                        && (own.folds.size() == FOLDS_MAX
+                                || own.folds.get(0).fingerprints().isEmpty())
                         && date.latestMicros() <= own.folds.get(0).throughMicros());
     }
 
-    public void add(Bar bar) {
+    /** Up to release 0.5.0, merged bars never kept their selections. */
+    public void add(Bar bar, boolean keepsSelections) {
         OfTrader own = append(bar);
         if (own.bars.size() > BARS_MAX) {
-            List<Bar> older = own.bars.subList(0, BARS_MAX / 2);
-            FoldedCancels fold = FoldedCancels.of(older);
-            older.clear();
-            own.bars.add(
-                    0,
-                    new Bar(
-                            OrderSelection.allOf(fold.trader()),
-                            ChangeDate.at(fold.throughMicros()),
-                            RequestName.NONE));
-            own.folds.add(fold);
-            if (own.folds.size() > FOLDS_MAX) {
-                own.folds.remove(0);
+            own.fold(BARS_MAX / 2, keepsSelections);
+        }
+    }
+
+    /**
+     * Past either bound, each trader is cut to an equal share of half of it. Bars are merged, and still keep out all that they
+     * did. Fingerprints are forgotten, the oldest first. Returns whether a bound had been passed.
+     */
+    public boolean keepWithin(int barsMax, int fingerprintsMax) {
+        boolean manyBars =
+                byTrader.values().stream().mapToInt(own -> own.bars.size()).sum() > barsMax;
+        if (manyBars) {
+            int share = Math.max(1, barsMax / 2 / byTrader.size());
+            for (OfTrader own : byTrader.values()) {
+                while (own.bars.size() > share) {
+                    own.fold(own.bars.size() - share / 2, true);
+                }
             }
         }
+        boolean manyFingerprints =
+                byTrader.values().stream().mapToInt(OfTrader::fingerprints).sum() > fingerprintsMax;
+        if (manyFingerprints) {
+            byTrader.values().forEach(own -> own.forgetDownTo(fingerprintsMax / 2 / byTrader.size()));
+        }
+        return manyBars || manyFingerprints;
     }
 
     /** The dates of the cancels that select such an order, and that are no earlier than this time. */

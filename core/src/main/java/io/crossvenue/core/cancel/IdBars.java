@@ -19,11 +19,14 @@ public final class IdBars {
     /** Each trader's are in the order in which they were set, and so in which they end. */
     private final Map<String, Map<OrderKey, Bar>> byTrader = new TreeMap<>();
 
+    private int size;
+
     /** It is stored. */
     public record Bar(OrderKey key, long untilMicros) {}
 
     public IdBars(List<Bar> stored) {
         stored.forEach(bar -> of(bar.key).put(bar.key, bar));
+        size = stored.size();
     }
 
     public List<Bar> all() {
@@ -40,7 +43,16 @@ public final class IdBars {
                     "no order has this id, and it cannot be barred: you have cancelled " + BARS_MAX
                             + " ids that had no order in the last ten minutes");
         }
+        size += old == null ? 1 : 0;
         own.put(key, new Bar(key, Math.max(atMicros + LASTS_MICROS, old == null ? 0 : old.untilMicros)));
+    }
+
+    public int size() {
+        return size;
+    }
+
+    public int sizeOf(String trader) {
+        return byTrader.getOrDefault(trader, Map.of()).size();
     }
 
     /** 0 if the id has no bar. */
@@ -65,6 +77,7 @@ public final class IdBars {
             Iterator<Bar> oldest = own.values().iterator();
             while (oldest.hasNext() && oldest.next().untilMicros <= atMicros) {
                 oldest.remove();
+                size--;
                 any = true;
             }
         }

@@ -29,9 +29,17 @@ public sealed interface CancelCommand extends Command {
             if (ledger.cancels().cancelAlls().has(bar)) {
                 return raised;
             }
-            ledger.cancels().cancelAlls().add(bar);
+            ledger.cancels().cancelAlls().add(bar, ledger.rules().atLeast(LedgerRules.FROM_0_6));
             ledger.sweeper().cancel(cancel);
             return true;
+        }
+    }
+
+    /** Keeps all traders' cancel-alls together within these bounds. See {@link CancelAllBars#keepWithin}. */
+    record FoldCancelAlls(int barsMax, int fingerprintsMax) implements CancelCommand {
+        @Override
+        public boolean applyTo(Ledger ledger, long atMicros) {
+            return ledger.cancels().cancelAlls().keepWithin(barsMax, fingerprintsMax);
         }
     }
 

@@ -52,8 +52,10 @@ class StandingCancelsTest {
         CancelAllBars bars = cancels.cancelAlls();
         int count = 3 * CancelAllBars.BARS_MAX;
         IntStream.rangeClosed(1, count)
-                .forEach(n -> bars.add(new CancelAllBars.Bar(
-                        new OrderSelection("ann", "C" + n, null, "", ""), ChangeDate.at(n), RequestName.NONE)));
+                .forEach(n -> bars.add(
+                        new CancelAllBars.Bar(
+                                new OrderSelection("ann", "C" + n, null, "", ""), ChangeDate.at(n), RequestName.NONE),
+                        true));
 
         assertThat(bars.all()).hasSizeLessThanOrEqualTo(CancelAllBars.BARS_MAX);
         IntStream.rangeClosed(1, count)
@@ -65,13 +67,54 @@ class StandingCancelsTest {
     }
 
     @Test
+    void anyNumberOfCancelsOfOneContractBarNoOther() {
+        CancelAllBars bars = cancels.cancelAlls();
+        IntStream.rangeClosed(1, 3 * CancelAllBars.BARS_MAX).forEach(n -> bars.add(bar("ann", "C1", n), true));
+
+        assertThat(bars.datesFrom(1, new OrderKey("ann", "C2", "o"), BUY)).isEmpty();
+    }
+
+    @Test
+    void manyTradersCancelAllsKeepWithinTheShardsBoundsAndCostAQuietTraderNothing() {
+        CancelAllBars bars = cancels.cancelAlls();
+        bars.add(bar("quiet", "C1", 1), true);
+        for (int n = 1; n <= 900; n++) {
+            for (int trader = 0; trader < 20; trader++) {
+                bars.add(bar("t" + trader, "C" + n, n), true);
+            }
+            bars.keepWithin(400, 3_000);
+
+            assertThat(bars.all()).hasSizeLessThanOrEqualTo(400);
+            assertThat(bars.folds().stream()
+                            .mapToInt(fold -> fold.fingerprints().size())
+                            .sum())
+                    .isLessThanOrEqualTo(3_000);
+        }
+
+        CancelAllBars restored = new StandingCancels(cancels.state()).cancelAlls();
+        assertThat(restored.all()).contains(bar("quiet", "C1", 1));
+        for (int n = 1; n <= 900; n++) {
+            CancelAllBars.Bar bar = bar("t7", "C" + n, n);
+            assertThat(restored.datesFrom(n, new OrderKey("t7", "C" + n, "o"), BUY))
+                    .isNotEmpty();
+            assertThat(restored.has(bar) || restored.mayHaveForgotten("t7", bar.date(), 900))
+                    .isTrue();
+        }
+    }
+
+    private static CancelAllBars.Bar bar(String trader, String contract, int n) {
+        return new CancelAllBars.Bar(
+                new OrderSelection(trader, contract, null, "", ""), new ChangeDate(n, n, 9, n), RequestName.NONE);
+    }
+
+    @Test
     void aFoldedCancelsRepeatIsRecognisedInASnapshotUntilTheFoldsAreFull() {
         OrderSelection all = OrderSelection.allOf("ann");
         ChangeDate first = new ChangeDate(1, 1, 7, 0);
         ChangeDate elsewhere = new ChangeDate(1, 1, 8, 0);
-        IntConsumer cancel =
-                n -> cancels.cancelAlls().add(new CancelAllBars.Bar(all, new ChangeDate(n, n, 9, n), RequestName.NONE));
-        cancels.cancelAlls().add(new CancelAllBars.Bar(all, first, new RequestName(5, false)));
+        IntConsumer cancel = n -> cancels.cancelAlls()
+                .add(new CancelAllBars.Bar(all, new ChangeDate(n, n, 9, n), RequestName.NONE), true);
+        cancels.cancelAlls().add(new CancelAllBars.Bar(all, first, new RequestName(5, false)), true);
         IntStream.range(2, 3_000).forEach(cancel);
 
         CancelAllBars restored = new StandingCancels(cancels.state()).cancelAlls();

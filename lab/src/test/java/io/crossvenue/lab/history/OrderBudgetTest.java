@@ -3,13 +3,21 @@ package io.crossvenue.lab.history;
 import static io.crossvenue.lab.history.Routers.ANN;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossvenue.core.cancel.IdBars;
+import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.Limits;
+import io.crossvenue.core.desk.Role;
+import io.crossvenue.core.desk.Trader;
 import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Amendment;
+import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.router.front.Front;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -45,6 +53,33 @@ class OrderBudgetTest {
             assertThat(refusalOf(submit("o" + n))).isEmpty();
             routers.cancel("o" + n);
         }
+    }
+
+    @Test
+    void barredIdsHaveABoundForTheShardAndEachTraderKeepsAShare() {
+        List<Trader> traders = IntStream.range(0, 10)
+                .mapToObj(n -> new Trader("t" + n, Role.TRADER, List.of(), Limits.UNSET))
+                .toList();
+        routers.ask(front -> front.change("ops", new DeskChange.PutTraders(traders)));
+
+        List<Long> barred = traders.stream()
+                .map(trader -> IntStream.range(0, 1_000)
+                        .takeWhile(n -> bars(trader.name(), "n" + n))
+                        .count())
+                .toList();
+
+        assertThat(barred).allMatch(count -> count > 1);
+        assertThat(400 * barred.stream().mapToLong(count -> count).sum())
+                .as("bytes")
+                .isLessThan((1 << 20) / 16);
+        assertThat(bars("t0", "n0")).as("a repeat").isTrue();
+        routers.runFor(IdBars.LASTS_MICROS / 1_000 + 1_000);
+        assertThat(bars("t0", "later")).isTrue();
+    }
+
+    private boolean bars(String trader, String id) {
+        return routers.ask(
+                front -> front.cancelOrBar(new OrderKey(trader, "C0", id)).handle((saved, failure) -> failure == null));
     }
 
     private int countUntilRefused(IntFunction<Function<Front, CompletableFuture<Front.Accepted>>> call, String advice) {

@@ -40,12 +40,17 @@ public final class CancelAllHandler {
 
     private static final long LOOK_NS = 2 * Time.MILLIS;
 
+    /** A look at the shard's room for bars visits every trader, so it is taken only after this many cancels. */
+    private static final int SAVES_PER_LOOK = 100;
+
     private final RouterContext context;
     private final LeaderTerm term;
     private final Map<Line, Map<Request, Waiting>> waiting = new LinkedHashMap<>();
 
     /** Only for the lines that are full. */
     private final Map<Line, OpenSelections> selections = new HashMap<>();
+
+    private long saves;
 
     /** A trader's cancels of all its orders wait apart, so that no number of narrower ones delays or refuses them. */
     private record Line(String trader, boolean ofAll) {}
@@ -162,6 +167,9 @@ public final class CancelAllHandler {
                 term.leader.ahead(), call, date, lastWord.timing().epoch(), lastWord.nowMicros());
         term.hurry();
         term.leader.propose(reach.command());
+        if (saves++ % SAVES_PER_LOOK == 0) {
+            term.leader.propose(BarBudget.beside(OrderBudget.of(context)).folding());
+        }
 
         // Whatever the trader sends after the answer is then dated clearly after the cancel, on any router.
         long answerNs = term.nowNs() + (2 * LastWord.RESOLUTION_MICROS - ageMicros) * 1_000;

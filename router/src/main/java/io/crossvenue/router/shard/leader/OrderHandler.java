@@ -237,6 +237,8 @@ public final class OrderHandler {
         if (history.restart().closed()) {
             throw history.doubting(new Refusal(Kind.NOT_FOUND, "unknown order"));
         }
+        BarBudget.beside(budget)
+                .checkId(ahead().cancels().ids(), key, ahead().desk().traders().size());
         term.leader.propose(new CancelCommand.BarId(key));
         if (history.mayLackOrdersSince(deadline.keptSinceMicros())) {
             throw new Refusal(
