@@ -41,6 +41,9 @@ final class MessageScheduler {
     /** Stuck children are asked about for as long as they last, so together they get only this share of the queries. */
     private static final double STUCK_SHARE = 0.25;
 
+    /** While queries are backed up, new children that need one may use only this share of the queries, after a second's worth. */
+    private static final double UNANSWERED_SHARE = 0.25;
+
     /** Some cancels' answers are lost, and their orders must not wait for the end of a mass cancel. */
     private static final int CANCELS_PER_QUERY = 9;
     /** A page that is not urgent waits this long for a query that can be spared, or longer where queries are very few. */
@@ -103,6 +106,12 @@ final class MessageScheduler {
     private LearnedLimit messages;
     private LearnedLimit queries;
     private TokenBucket stuckQueries;
+
+    /** A child that leaves while queries are backed up takes a token, and returns it if its venue answers unasked. */
+    private TokenBucket unansweredChildren;
+
+    private final Set<ChildWatch> tokenHolders = new HashSet<>();
+
     private long slowCancelNs;
     private boolean retrying;
     private long turnStartNs;
@@ -134,12 +143,14 @@ final class MessageScheduler {
         messages = bucket(venue.messagesPerSec(), shards);
         queries = bucket(queriesPerSec(venue), shards);
         stuckQueries = stuckShare(queries, time);
+        unansweredChildren = unansweredShare(queries, time);
     }
 
     void limit(VenueTerms venue, int shards) {
         messages = bucket(venue.messagesPerSec(), shards);
         queries = bucket(queriesPerSec(venue), shards);
         stuckQueries = stuckShare(queries, time);
+        unansweredChildren = unansweredShare(queries, time);
     }
 
     void leaveRoomForReads(int perSec, VenueTerms venue) {
@@ -153,7 +164,6 @@ final class MessageScheduler {
         costs = ofSession;
     }
 
-    /** Any child may need queries, so none is sent while those already waiting would take over a second to ask. */
     boolean roomForChild() {
         return nothingAhead() && unwritten < UNWRITTEN_MAX && messages.has(KEPT_FROM_CHILDREN, time.nowNs());
     }
@@ -182,7 +192,11 @@ final class MessageScheduler {
     }
 
     private boolean nothingAhead() {
-        return cancels.isEmpty() && urgent.size() <= queriesPerSec();
+        return cancels.isEmpty() && (!queriesAreBackedUp() || unansweredChildren.has(0, time.nowNs()));
+    }
+
+    private boolean queriesAreBackedUp() {
+        return urgent.size() > queriesPerSec();
     }
 
     double messagesPerSec() {
@@ -198,6 +212,10 @@ final class MessageScheduler {
         messages.take(1);
         watch.unwritten = true;
         unwritten++;
+        if (queriesAreBackedUp()) {
+            tokenHolders.add(watch);
+            unansweredChildren.take();
+        }
     }
 
     /** There was {@link #roomForChild} for it. */
@@ -302,6 +320,9 @@ final class MessageScheduler {
 
     void forget(ChildWatch watch) {
         childWritten(watch);
+        if (tokenHolders.remove(watch) && watch.firstQueryNs == ChildWatch.NEVER) {
+            unansweredChildren.deposit(1, time.nowNs());
+        }
         cancels.remove(watch);
         cancelsUnanswered.remove(watch);
         urgent.remove(watch);
@@ -489,6 +510,10 @@ final class MessageScheduler {
     /** It starts empty, since the last leader may just have spent it. */
     private static TokenBucket stuckShare(LearnedLimit queries, Time time) {
         return new TokenBucket(STUCK_SHARE * queries.perSec(), 1, 0, time.nowNs());
+    }
+
+    private static TokenBucket unansweredShare(LearnedLimit queries, Time time) {
+        return new TokenBucket(UNANSWERED_SHARE * queries.perSec(), 1 / UNANSWERED_SHARE, 1, time.nowNs());
     }
 
     private int queriesPerSec(VenueTerms venue) {

@@ -21,6 +21,9 @@
  * no faster than that quarter. That holds after a logon or a failover too, for a child that the venue has already
  * denied.
  *
+ * <p>While over a second's queries wait, new children still leave as long as the venue answers them. As many
+ * again may go unanswered, and then one for every four queries that the limit allows.
+ *
  * <p>Whatever the limit, at most 1,000 cancels and queries leave for a venue in 5 ms, and at most 2,000 of each await
  * an answer. After a logon, queries leave only as fast as their answers prove short, so that unread fills cannot
  * overrun the session.
