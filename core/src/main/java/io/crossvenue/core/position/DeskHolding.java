@@ -12,6 +12,10 @@ import java.util.List;
 public record DeskHolding(long size, OpenSizes tradable, List<String> traders, RunningTotals totals) {
     static final DeskHolding NONE = new DeskHolding(0, OpenSizes.NONE, List.of(), RunningTotals.NONE);
 
+    public boolean anyCarried() {
+        return totals.anyCarried();
+    }
+
     DeskHolding after(String trader, TraderPosition was, TraderPosition now, List<String> venues) {
         RunningTotals next = totals;
         if (was.isEmpty() != now.isEmpty()

@@ -8,10 +8,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crossvenue.core.desk.Adjustment;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Finality;
+import io.crossvenue.core.ledger.PositionCommand;
 import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Hold;
+import io.crossvenue.core.order.Holding;
 import io.crossvenue.core.order.PassedOver;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Stop;
@@ -63,6 +65,15 @@ class VenueCashTest {
         fund("A", 0);
 
         assertThat(sent(shard.buy(TimeInForce.IOC))).containsExactly("A 100");
+    }
+
+    @Test
+    void closingSizeThatWasCarriedOverWithNoVenueNeedsNoCash() {
+        shard.leader.propose(new PositionCommand.CarryPositions(
+                0, List.of(new Holding.Named("U", "C", new Holding(-20_00, 0))), false));
+        fund("A", 0);
+
+        assertThat(sent(shard.buy(TimeInForce.IOC))).containsExactlyInAnyOrder("A 50", "B 50");
     }
 
     @Test

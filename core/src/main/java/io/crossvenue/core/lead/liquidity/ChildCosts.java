@@ -11,6 +11,8 @@ import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
+import io.crossvenue.core.position.DeskHolding;
+import io.crossvenue.core.position.Positions;
 import io.crossvenue.core.venue.VenueReport;
 
 /** What children take of their venues' cash. A buy costs its price, a sale costs 1 less its price, and closing the desk's position returns a dollar. */
@@ -25,23 +27,27 @@ public final class ChildCosts {
 
     /** The most of this size that the book's venue can pay for, at a price of YES. */
     public long affordable(Book book, Side side, int price, long size) {
-        if (!liquidity.gateway(book).funds().limited() || covered(book, side, price, size)) {
+        if (!liquidity.gateway(book).funds().limited()) {
+            return size;
+        }
+        long closable = closable(book, side);
+        if (covered(book, side, price, size, closable)) {
             return size;
         }
         long step = liquidity.rules(book).sizeStep();
         long steps = 0;
         for (long more = Long.highestOneBit(size / step); more > 0; more /= 2) {
             long tried = (steps + more) * step;
-            steps += tried <= size && covered(book, side, price, tried) ? more : 0;
+            steps += tried <= size && covered(book, side, price, tried, closable) ? more : 0;
         }
         return steps * step;
     }
 
-    private boolean covered(Book book, Side side, int price, long size) {
+    private boolean covered(Book book, Side side, int price, long size, long closable) {
         VenueFunds funds = liquidity.gateway(book).funds();
         long stakeMicros = stakeMicros(book, side, price, size);
         return stakeMicros <= funds.stakeMaxMicros(book.listing(), side)
-                && stakeMicros - returnedMicros(book, side, size) <= funds.freeMicros();
+                && stakeMicros - returnedMicros(size, closable) <= funds.freeMicros();
     }
 
     void proposed(Order order, Child child) {
@@ -75,7 +81,9 @@ public final class ChildCosts {
         return book == null
                 ? 0
                 : Math.max(
-                        0, stakeMicros(book, own.side(), own.price(), size) - returnedMicros(book, own.side(), size));
+                        0,
+                        stakeMicros(book, own.side(), own.price(), size)
+                                - returnedMicros(size, closable(book, own.side())));
     }
 
     /** The cost with the fee, if the child closes nothing. */
@@ -86,9 +94,24 @@ public final class ChildCosts {
         return Sizes.valueMicros(side == Side.BUY ? price : Dollars.ONE - price, size) + Math.max(0, feeMicros);
     }
 
-    /** Resting children may be closing the same position. Each venue has its own rule for that, so its reject decides. */
-    private long returnedMicros(Book book, Side side, long size) {
-        long closable = -side.cost(proposals.ledger().positions().onVenue(book.contract(), book.venue()));
-        return Sizes.valueMicros(Dollars.ONE, Math.min(size, Math.max(0, closable)));
+    private static long returnedMicros(long size, long closable) {
+        return Sizes.valueMicros(Dollars.ONE, Math.min(size, closable));
+    }
+
+    /**
+     * The most that a child may close there. Carried size may be on any venue, and each venue has its own rule for resting
+     * children that close the same position, so the venue's reject decides both.
+     */
+    private long closable(Book book, Side side) {
+        Positions positions = proposals.ledger().positions();
+        long size = -side.cost(positions.onVenue(book.contract(), book.venue()));
+        DeskHolding holding = positions.in(book.contract());
+        if (holding.anyCarried()) {
+            for (String trader : holding.traders()) {
+                size += Math.max(
+                        0, -side.cost(positions.of(trader, book.contract()).carried()));
+            }
+        }
+        return Math.max(0, size);
     }
 }

@@ -1,0 +1,13 @@
+# A sale of carried size was taken to need cash
+
+**Found by** a model-run tester of the operator's tools.
+
+**How it showed.** A venue's cash had all gone on 100 contracts under 0.4.0. After the upgrade, a sale of those 100 passed over that venue's bid of 0.85, and opened a short at 0.75 elsewhere.
+
+**Cause.** What a child closes was read from the position on its venue. Carried size has no venue, so it was left out.
+
+**Fix.** Carried size counts as closable on every venue. One that does not hold it rejects the child.
+
+**Cost.** A venue that is out of cash gets some children that it rejects, until the size has been booked with `adjust --carried`.
+
+**Test.** `VenueCashTest.closingSizeThatWasCarriedOverWithNoVenueNeedsNoCash`.
