@@ -14,6 +14,7 @@ import io.crossvenue.core.money.Dollars;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -49,8 +50,11 @@ final class ContractWatch {
     /** Null until the start. */
     private @Nullable Desk followed;
 
-    /** A contract's listings have been crossed at every pass since then. */
-    private record Episode(long sinceNs, boolean told) {}
+    /**
+     * A contract's listings have been crossed at every pass since then. A barred listing can keep that going, so each
+     * outvoted pair has its own time.
+     */
+    private record Episode(long sinceNs, boolean told, Map<ListingCheck.Pair, Long> outvotedSinceNs) {}
 
     ContractWatch(Proposals proposals, Liquidity liquidity, Time time) {
         this.proposals = proposals;
@@ -122,20 +126,38 @@ final class ContractWatch {
 
         private void compare(String contract, List<ListingCheck> checks) {
             CrossedListings.Crossing crossing = liquidity.crossed.widest(contract);
-            boolean lasting = false;
-            if (crossing != null && !liquidity.ended(contract)) {
-                Episode episode = episodes.getOrDefault(contract, new Episode(time.nowNs(), false));
-                lasting = time.nowNs() - episode.sinceNs >= LASTING_NS;
-                goingOn.put(contract, new Episode(episode.sinceNs, lasting));
-                if (!episode.told) {
-                    // A child may rest on a listing that has only now turned out to be crossed.
-                    Market.wake(liquidity.books(contract));
-                }
-                if (lasting && !episode.told) {
+            if (crossing == null || liquidity.ended(contract)) {
+                Optional.ofNullable(liquidity.crossed.news(contract, false, List.of()))
+                        .ifPresent(checks::add);
+            } else {
+                follow(contract, crossing);
+            }
+        }
+
+        private void follow(String contract, CrossedListings.Crossing crossing) {
+            long nowNs = time.nowNs();
+            Episode episode = episodes.getOrDefault(contract, new Episode(nowNs, false, Map.of()));
+            boolean lasting = nowNs - episode.sinceNs >= LASTING_NS;
+            Map<ListingCheck.Pair, Long> sinceNs = new LinkedHashMap<>();
+            for (ListingCheck.Pair pair : liquidity.crossed.outvoted(contract)) {
+                sinceNs.put(pair, episode.outvotedSinceNs.getOrDefault(pair, nowNs));
+            }
+            goingOn.put(contract, new Episode(episode.sinceNs, lasting, sinceNs));
+            List<ListingCheck.Pair> toBar = sinceNs.entrySet().stream()
+                    .filter(each -> nowNs - each.getValue() >= LASTING_NS)
+                    .map(Map.Entry::getKey)
+                    .toList();
+            ListingCheck news = liquidity.crossed.news(contract, lasting, toBar);
+            if (news != null) {
+                proposals.propose(new ShardCommand.RememberListingChecks(List.of(news)));
+            }
+            if (!episode.told || !toBar.isEmpty()) {
+                // A child may rest on a listing that has only now turned out to be crossed.
+                Market.wake(liquidity.books(contract));
+                if (lasting) {
                     tell(contract, crossing);
                 }
             }
-            Optional.ofNullable(liquidity.crossed.news(contract, lasting)).ifPresent(checks::add);
         }
 
         private void tell(String contract, CrossedListings.Crossing crossing) {

@@ -26,6 +26,10 @@ public final class ListingChecks {
         return crossed.stream();
     }
 
+    public boolean hasCrossedPair(String contract) {
+        return crossed.contains(contract);
+    }
+
     void put(ListingCheck check) {
         byContract.put(check.contract(), check);
         if (check.crossed().isEmpty()) {

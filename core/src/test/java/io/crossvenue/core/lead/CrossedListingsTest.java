@@ -3,9 +3,11 @@ package io.crossvenue.core.lead;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crossvenue.core.Fees;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Finality;
+import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Listing;
@@ -19,6 +21,7 @@ import io.crossvenue.core.plan.Quote;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CrossedListingsTest {
@@ -89,32 +92,99 @@ class CrossedListingsTest {
     }
 
     @Test
-    void listingsThatOnceAgreedRaiseAnAlertAndGoOnTradingAfterARestart() {
+    void twoThatOnceAgreedAreBothUnusedOnceTheyStayCrossedUntilEachIsConfirmed() {
         quote(shard.a, 1_900, 2_100);
         quote(shard.b, 1_900, 2_100);
         shard.waitMillis(2_500);
         shard.restartOnEmptyBooks();
         quote(shard.a, 7_900, 8_100);
         quote(shard.b, 1_900, 2_100);
-        shard.waitMillis(20_000);
+        assertThat(quotedVenues()).containsExactly("B");
+        shard.waitMillis(7_000);
 
         assertThat(shard.ledger.alerts())
                 .singleElement()
                 .extracting(Note::text)
                 .asString()
-                .contains("still use these listings");
+                .contains("do not go to A or B until");
+        shard.newLeader();
+        assertThat(unused()).containsExactly("A", "B");
+
+        save(shard.ledger.desk().contract("C").confirming(ON_A));
+        shard.waitMillis(7_000);
+        assertThat(quotedVenues()).containsExactly("A");
+
+        save(shard.ledger.desk().contract("C").confirming(ON_B));
+        shard.waitMillis(7_000);
         assertThat(quotedVenues()).containsExactly("B");
     }
 
     @ParameterizedTest
+    @CsvSource({"6000, 6200, B", "5800, 6000, B", "3800, 4000, A", "100, 9900, A B"})
+    void aThirdVenueDecidesWhichIsTheOddOne(int bid, int ask, String odd) {
+        shard.change(
+                new DeskChange.PutVenues(List.of(new VenueTerms("D", Finality.ORDERED, 100, 3_000, 0, Fees.FREE))));
+        save(new Contract("C", "", List.of(ON_A, ON_B, new Listing("D", "C", Outcome.YES))));
+        agreeNearHalf();
+        requote(shard.a, 6_000, 6_200);
+        requote(shard.b, 3_800, 4_000);
+        requote(new ScriptedVenue("D", shard), bid, ask);
+
+        shard.waitMillis(15_000);
+
+        assertThat(unused()).containsExactly(odd.split(" "));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aHaltedOrSilentVenuesOldPriceBarsNobody(boolean halted) {
+        agreeNearHalf();
+        if (halted) {
+            shard.market.feed("B").halt(true);
+        } else {
+            shard.market.feed("B").broke();
+        }
+        requote(shard.a, 7_900, 8_100);
+
+        shard.waitMillis(15_000);
+
+        assertThat(unused()).isEmpty();
+    }
+
+    @Test
+    void confirmingANewListingThatIsStillCrossedDoesNotBarTheOlderOne() {
+        addBAfterA();
+        quote(shard.b, 1_900, 2_100);
+        shard.waitMillis(7_000);
+
+        save(shard.ledger.desk().contract("C").confirming(ON_B));
+        shard.waitMillis(15_000);
+
+        assertThat(unused()).isEmpty();
+    }
+
+    @Test
+    void aChildComesBackFromAListingThatOnceAgreed() {
+        agreeNearHalf();
+        shard.submit(TestOrders.on("B", TestOrders.terms(Side.BUY, 100, 1_000, TimeInForce.GTC)));
+        shard.b.reports(ChildState.WORKING, 0);
+        requote(shard.a, 7_900, 8_100);
+        requote(shard.b, 1_900, 2_100);
+
+        shard.waitMillis(7_000);
+
+        assertThat(shard.b.cancels).isNotEmpty();
+    }
+
+    @ParameterizedTest
     @ValueSource(ints = {0, 3_000})
-    void thinBooksThatWereInLineAreNotBarredByLaterNews(int bid) {
+    void thinBooksThatWereInLineAreNotBarredWhileNewsSpreads(int bid) {
         quote(shard.a, bid, 5_500);
         quote(shard.b, bid, 5_500);
         shard.waitMillis(2_500);
         shard.a.asks(5_500, 0);
         quote(shard.a, 9_000, 9_200);
-        shard.waitMillis(7_000);
+        shard.waitMillis(3_900);
 
         assertThat(quotedVenues()).containsExactly("B");
     }
@@ -141,6 +211,20 @@ class CrossedListingsTest {
         shard.waitMillis(2_500);
         save(new Contract("C", "", List.of(ON_A, ON_B)));
         shard.market.feed("B").reset(0, Book.State.OPEN);
+    }
+
+    private void agreeNearHalf() {
+        shard.market.books("C").forEach(book -> requote(new ScriptedVenue(book.venue(), shard), 4_900, 5_100));
+        shard.waitMillis(2_500);
+    }
+
+    private void requote(ScriptedVenue venue, int bid, int ask) {
+        shard.market.feed(venue.name).reset(0, Book.State.OPEN);
+        quote(venue, bid, ask);
+    }
+
+    private List<String> unused() {
+        return shard.leader.crossedListings().map(ListingState::venue).toList();
     }
 
     private void save(Contract contract) {

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A listing is <b>trusted</b> once it has shown prices in line with the others', or an operator has confirmed it. Until
  * then it is <b>barred</b> while it is crossed. If that lasts, the pair is logged, and the bar stays wherever the prices go:
- * opposite outcomes look alike near 0.50.
+ * opposite outcomes look alike near 0.50. For that reason a trusted listing is barred too if it stays {@link #outvoted},
+ * unless it has been confirmed.
  */
 public final class CrossedListings {
     /** Real venues are not this far apart for longer than news takes to reach them. */
@@ -30,7 +31,7 @@ public final class CrossedListings {
     private final Liquidity liquidity;
     private final Proposals proposals;
 
-    /** By book number. It spares the planner every look-up once a book is trusted. */
+    /** By book number. It spares the planner most look-ups once a book is trusted. */
     private @Nullable Book[] trusted = new Book[0];
 
     /** One book bids far more than another asks. */
@@ -43,9 +44,11 @@ public final class CrossedListings {
 
     /** Whether no child may go to the book. */
     public boolean barred(Book book) {
-        if (trusted(book)) {
+        if (awaitsOperator(book)) {
+            return true;
+        } else if (trusted(book)) {
             return false;
-        } else if (awaitsOperator(book) || !crossedBy(book).isEmpty()) {
+        } else if (!crossedBy(book).isEmpty()) {
             return true;
         } else if (agrees(book)) {
             trust(book);
@@ -55,10 +58,51 @@ public final class CrossedListings {
 
     /** Whether the bar has been logged, so that only a confirmation or another listing lifts it. */
     public boolean awaitsOperator(Book book) {
-        List<ListingCheck.Pair> pairs = logged(book.contract()).crossed();
-        return !pairs.isEmpty()
-                && !trusted(book)
-                && stillListed(book.contract(), pairs).anyMatch(pair -> pair.doubted() == mark(book));
+        return proposals.ledger().listingChecks().hasCrossedPair(book.contract())
+                && !confirmed(book)
+                && stillListed(book.contract(), logged(book.contract()).crossed())
+                        .anyMatch(pair -> pair.doubted() == mark(book));
+    }
+
+    /**
+     * Each trusted listing that crosses another, and has no more venues on its side of the gap than that one has. So the odd
+     * one is found where the rest agree, and both where nothing decides.
+     */
+    public Set<ListingCheck.Pair> outvoted(String contract) {
+        List<Book> voters = liquidity.books(contract).stream()
+                .filter(book -> trusted(book) && liquidity.mayRouteTo(book) && !liquidity.halted(book))
+                .toList();
+        Set<ListingCheck.Pair> pairs = new LinkedHashSet<>();
+        for (Book high : voters) {
+            for (Book low : voters) {
+                int bid = best(high, Side.BUY);
+                int ask = best(low, Side.SELL);
+                if (!high.equals(low) && wide(bid, ask)) {
+                    int lead = voters.stream()
+                            .mapToInt(book -> sideOf(book, (bid + ask) / 2))
+                            .sum();
+                    if (lead <= 0 && !vouchedFor(high, low)) {
+                        pairs.add(pair(high, low));
+                    }
+                    if (lead >= 0 && !vouchedFor(low, high)) {
+                        pairs.add(pair(low, high));
+                    }
+                }
+            }
+        }
+        return pairs;
+    }
+
+    /** 1 if the book bids above the price, -1 if it asks less, and otherwise 0. */
+    private int sideOf(Book book, int price) {
+        int ask = best(book, Side.SELL);
+        return best(book, Side.BUY) > price ? 1 : ask != 0 && ask < price ? -1 : 0;
+    }
+
+    /** To confirm a listing that was barred for crossing this one is to say that the two are one market. */
+    private boolean vouchedFor(Book book, Book other) {
+        return confirmed(book)
+                || (confirmed(other) && logged(book.contract()).crossed().contains(pair(other, book)));
     }
 
     /** The contract's widest crossing, or null if none is wide. */
@@ -87,20 +131,21 @@ public final class CrossedListings {
      * What should now be logged of the contract, or null if the log has it all.
      *
      * @param lasting whether its books have been crossed for longer than news would explain
+     * @param outvoted the pairs that have been {@link #outvoted} for as long
      */
-    public @Nullable ListingCheck news(String contract, boolean lasting) {
+    public @Nullable ListingCheck news(String contract, boolean lasting, List<ListingCheck.Pair> outvoted) {
         ListingCheck logged = logged(contract);
         Set<ListingCheck.Pair> crossed =
                 new LinkedHashSet<>(stillListed(contract, logged.crossed()).toList());
+        crossed.addAll(outvoted);
         List<Long> agreed = new ArrayList<>();
         for (Book book : liquidity.books(contract)) {
-            if (barred(book) && lasting) {
-                crossedBy(book).forEach(other -> crossed.add(new ListingCheck.Pair(mark(book), mark(other))));
+            if (barred(book) && lasting && !trusted(book)) {
+                crossedBy(book).forEach(other -> crossed.add(pair(book, other)));
             } else if (trusted(book)) {
                 agreed.add(mark(book));
             }
         }
-        crossed.removeIf(pair -> agreed.contains(pair.doubted()));
         ListingCheck now = new ListingCheck(contract, agreed, List.copyOf(crossed));
         return now.equals(logged) ? null : now;
     }
@@ -109,14 +154,17 @@ public final class CrossedListings {
         if (book.number() < trusted.length && book.equals(trusted[book.number()])) {
             return true;
         }
-        Contract contract = proposals.ledger().desk().contract(book.contract());
         List<Long> agreed = logged(book.contract()).agreed();
-        boolean found = (!agreed.isEmpty() && agreed.contains(mark(book)))
-                || (contract != null && contract.confirmed().contains(book.listing()));
+        boolean found = (!agreed.isEmpty() && agreed.contains(mark(book))) || confirmed(book);
         if (found) {
             trust(book);
         }
         return found;
+    }
+
+    private boolean confirmed(Book book) {
+        Contract contract = proposals.ledger().desk().contract(book.contract());
+        return contract != null && contract.confirmed().contains(book.listing());
     }
 
     private void trust(Book book) {
@@ -158,9 +206,13 @@ public final class CrossedListings {
         List<Book> others = liquidity.books(book.contract()).stream()
                 .filter(other -> !other.equals(book))
                 .toList();
-        return others.stream().anyMatch(other -> quoted(other) && trusted(other))
-                ? others.stream().filter(this::trusted).toList()
+        return others.stream().anyMatch(other -> quoted(other) && sound(other))
+                ? others.stream().filter(this::sound).toList()
                 : others;
+    }
+
+    private boolean sound(Book book) {
+        return trusted(book) && !awaitsOperator(book);
     }
 
     private boolean quoted(Book book) {
@@ -193,6 +245,10 @@ public final class CrossedListings {
 
     private ListingCheck logged(String contract) {
         return proposals.ledger().listingChecks().of(contract);
+    }
+
+    private static ListingCheck.Pair pair(Book doubted, Book other) {
+        return new ListingCheck.Pair(mark(doubted), mark(other));
     }
 
     private static long mark(Book book) {

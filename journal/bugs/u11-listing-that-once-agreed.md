@@ -1,0 +1,17 @@
+# A listing that once agreed took a whole order in the wrong outcome
+
+**Found by** a model-run tester of the known issues.
+
+**How it showed.** `--opposite-on` was forgotten while the market stood at 0.50. It moved to 0.80, and 15 s later a buy of 500 went wholly to the wrong outcome.
+
+**Cause.** A listing was [judged only once](crossed-listings.md).
+
+**Fix.** Trusted listings are compared at every pass. When two are crossed, each venue counts for the side of the gap that its prices are on. A listing whose side is not the larger, for three passes in a row, is logged as barred, and its resting children come back. Halted, silent, switched-off and barred listings have no vote. A confirmed listing is never barred, and nor is the one against which it was confirmed. The stored pair already said all this, so the format is unchanged.
+
+Counting only the venues that a listing crosses by 0.20 would not do. As a market drifts, one sound venue crosses the wrong one first, and both would be barred.
+
+**Cost.** One venue that keeps a stale price for five seconds stops a contract that has only two, until an operator confirms the sound one.
+
+**What stays.** An order can still go to the wrong outcome while the gap is under 0.20, and in its first 4 to 6 s above that. A majority of wrong listings outvotes a right one, though the alert names the contract.
+
+**Test.** `CrossedListingsTest`: `twoThatOnceAgreedAreBothUnusedOnceTheyStayCrossedUntilEachIsConfirmed` and the four after it.
