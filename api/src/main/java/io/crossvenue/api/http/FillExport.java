@@ -16,6 +16,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,9 +33,6 @@ final class FillExport {
 
     /** A venue with nothing to report is heard from every second, so a span that has just ended is soon known to be whole. */
     private static final int SPAN_CHECKS_MAX = 10;
-
-    /** Whoever gives an end further ahead than this knows that the span is not over, and wants what there is so far. */
-    private static final long SO_FAR_MICROS = TimeUnit.MINUTES.toMicros(1);
 
     private final ApiThread apiThread;
     private final Front front;
@@ -81,13 +79,14 @@ final class FillExport {
         long fromMicros = query.time("from", Long.MAX_VALUE);
         long toMicros = query.time("to", 0);
         Refusal.require(fromMicros < toMicros, "give both from and to, with from before to");
-        return export(StatementReader.Span.find(front, fromMicros, toMicros).thenApply(span -> {
-            StatementRows rows = new StatementRows(front, span);
-            front.desk()
-                    .traders()
-                    .forEach(trader -> sources.add(new Source(Cursor.START, at -> rows.page(trader.name()))));
-            return rows;
-        }));
+        return export(onceWhole(() -> StatementReader.Span.find(front, fromMicros, toMicros), 1)
+                .thenApply(span -> {
+                    StatementRows rows = new StatementRows(front, span);
+                    front.desk()
+                            .traders()
+                            .forEach(trader -> sources.add(new Source(Cursor.START, at -> rows.page(trader.name()))));
+                    return rows;
+                }));
     }
 
     private CompletableFuture<HttpAnswer> export(CompletableFuture<ExportRows> chosen) {
@@ -103,19 +102,31 @@ final class FillExport {
         long fromMicros = query.time("from", 0);
         long toMicros = query.time("to", Long.MAX_VALUE);
         Refusal.require(fromMicros < toMicros, "from must be before to");
+        // With no start, it is an export of whatever is kept.
+        Function<Front.Page, Front.Page> whole = page -> {
+            if (!query.text("from").isEmpty()) {
+                page.removed().requireNoneTradedSince(fromMicros);
+            }
+            return page;
+        };
         if (owner.isEmpty()) {
-            addOpenThenFinished(owner, new Source(Cursor.START, at -> front.allFinishedOrders(fromMicros, at, PAGE)));
+            addOpenThenFinished(
+                    owner,
+                    new Source(
+                            Cursor.START,
+                            at -> front.allFinishedOrders(fromMicros, at, PAGE).thenApply(whole)));
         } else {
-            sources.add(new Source(Cursor.START, at -> front.orders(owner, false, at, PAGE)));
+            sources.add(new Source(
+                    Cursor.START, at -> front.orders(owner, false, at, PAGE).thenApply(whole)));
         }
-        CompletableFuture<?> heard = toMicros > front.clockMicros() + SO_FAR_MICROS
+        CompletableFuture<?> heard = toMicros == Long.MAX_VALUE
                 ? CompletableFuture.completedFuture(null)
-                : awaitHeard(owner, toMicros, 1);
+                : onceWhole(() -> front.checkHeard(owner, toMicros).thenApply(unused -> true), 1);
         return heard.thenApply(unused -> new SpanRows(fromMicros, toMicros, front::shardOf));
     }
 
-    private CompletableFuture<Boolean> awaitHeard(String owner, long toMicros, int attempt) {
-        return front.checkHeard(owner, toMicros).thenApply(unused -> true).exceptionallyCompose(failure -> {
+    private <T> CompletableFuture<T> onceWhole(Supplier<CompletableFuture<T>> check, int attempt) {
+        return check.get().exceptionallyCompose(failure -> {
             if (!(failure.getCause() instanceof Refusal refusal && refusal.code() == RefusalCode.SPAN_INCOMPLETE)
                     || attempt == SPAN_CHECKS_MAX
                     || response.closed()) {
@@ -123,7 +134,7 @@ final class FillExport {
             }
             CompletableFuture<Boolean> later = new CompletableFuture<>();
             apiThread.loop().schedule(RETRY_NS, () -> later.complete(true));
-            return later.thenCompose(unused -> awaitHeard(owner, toMicros, attempt + 1));
+            return later.thenCompose(unused -> onceWhole(check, attempt + 1));
         });
     }
 

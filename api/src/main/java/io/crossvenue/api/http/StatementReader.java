@@ -23,6 +23,7 @@ public final class StatementReader {
 
     private final String trader;
     private final int shards;
+    private final long fromMicros;
     private final Statement statement;
     private final OrdersMet met = new OrdersMet();
 
@@ -42,14 +43,19 @@ public final class StatementReader {
      * @param upgraded some orders of an earlier release are kept. That release did not index the times of booking.
      */
     public record Span(long fromMicros, long toMicros, List<Order> firsts, boolean upgraded) {
+        /** It closes the span, and fails if the archive no longer has all of its trades. */
         public static CompletableFuture<Span> find(Front front, long fromMicros, long toMicros) {
-            return front.allFinishedOrders(0, Cursor.START, 1)
+            return front.closeSpan(toMicros)
+                    .thenCompose(closed -> front.allFinishedOrders(0, Cursor.START, 1))
                     .thenCompose(oldest -> front.allFinishedOrders(fromMicros, Cursor.START, 1)
-                            .thenApply(firsts -> new Span(
-                                    fromMicros,
-                                    toMicros,
-                                    firsts.orders(),
-                                    !oldest.orders().stream().allMatch(Order::inPositions))));
+                            .thenApply(firsts -> {
+                                firsts.removed().requireNoneBookedSince(fromMicros);
+                                return new Span(
+                                        fromMicros,
+                                        toMicros,
+                                        firsts.orders(),
+                                        !oldest.orders().stream().allMatch(Order::inPositions));
+                            }));
         }
     }
 
@@ -57,6 +63,7 @@ public final class StatementReader {
 
         this.trader = trader;
         shards = stakes.size();
+        fromMicros = span.fromMicros;
         statement = new Statement(span.fromMicros, span.toMicros, stakes);
         if (span.upgraded) {
             list = new OrderList(at -> front.orders(trader, false, at, PAGE), Cursor.START, null);
@@ -88,6 +95,7 @@ public final class StatementReader {
             return CompletableFuture.completedFuture(new Front.Page(List.of(), null));
         }
         return read.page.apply(read.at).thenApply(page -> {
+            page.removed().requireNoneBookedSince(fromMicros);
             Cursor next = page.next();
             list = next == null ? read.then : new OrderList(read.page, next, read.then);
             return new Front.Page(page.orders(), Cursor.START);

@@ -54,6 +54,11 @@ abstract class FixOnlyFront implements Front {
     }
 
     @Override
+    public CompletableFuture<?> closeSpan(long toMicros) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
     public CompletableFuture<PositionPage> positions(String trader, String contract, String after, int limit) {
         throw new UnsupportedOperationException();
     }

@@ -16,6 +16,7 @@ import io.crossvenue.core.order.End;
 import io.crossvenue.core.order.Fill;
 import io.crossvenue.core.order.LiquidityFlag;
 import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.RemovedTrades;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Timeline;
@@ -283,6 +284,18 @@ class FillExportTest {
 
         assertThat(server.get("/v1/fills?to=1970-01-01T00:00:01Z", ALICE).body())
                 .contains("503", "span-incomplete");
+        assertThat(server.get("/v1/fills", ALICE).body()).isEqualTo(FillRows.HEADER);
+    }
+
+    @Test
+    void aSpanIsRefusedIfATradeInItHasBeenRemoved() {
+        server.front.onPage = from -> CompletableFuture.completedFuture(
+                new Front.Page(List.of(), null, new RemovedTrades(9_000_000, 5_000_000, 0)));
+
+        assertThat(server.get("/v1/fills?from=1970-01-01T00:00:05Z", ALICE).body())
+                .contains("400", "begin after 1970-01-01T00:00:05Z");
+        assertThat(server.get("/v1/fills?from=1970-01-01T00:00:06Z", ALICE).body())
+                .isEqualTo(FillRows.HEADER);
         assertThat(server.get("/v1/fills", ALICE).body()).isEqualTo(FillRows.HEADER);
     }
 

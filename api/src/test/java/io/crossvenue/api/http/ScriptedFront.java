@@ -260,6 +260,11 @@ final class ScriptedFront implements Front {
     }
 
     @Override
+    public CompletableFuture<?> closeSpan(long toMicros) {
+        return onCheckHeard.get();
+    }
+
+    @Override
     public Subscription stream(String trader, Cursor from, StreamListener listener) {
         listener.opened(OPENED_AT);
         streams.add(listener);

@@ -60,6 +60,8 @@ public final class LateReport {
                             sinceMicros,
                             true,
                             draft.old.key().contract(),
+                            false,
+                            draft.old.key().trader(),
                             false)
                     .resting(mayRest);
         } else {

@@ -98,7 +98,7 @@ public final class LateNews {
 
     boolean notFound(String childId) {
         Stray stray = followUps.strays().get(childId);
-        return stray != null && follow(childId, stray.resting(false));
+        return stray != null && follow(childId, stray.unknownToItsVenue());
     }
 
     boolean read(String venue, CorrectionCursor cursor) {
@@ -108,7 +108,8 @@ public final class LateNews {
     }
 
     /** Null forgets the child. Returns whether that is news. */
-    boolean follow(String childId, @Nullable Stray stray) {
+    boolean follow(String childId, @Nullable Stray latest) {
+        Stray stray = latest == null || ledger.rules().atLeast(LedgerRules.FROM_0_6) ? latest : latest.asBefore();
         if (Objects.equals(stray, followUps.strays().get(childId))) {
             return false;
         }

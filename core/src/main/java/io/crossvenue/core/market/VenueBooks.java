@@ -98,6 +98,13 @@ public final class VenueBooks {
         }
     }
 
+    /** The desk's result for this book may have changed. */
+    public void compareResultAgain(Book book) {
+        if (book.payout() != Book.NO_PAYOUT) {
+            unsavedResults.add(book);
+        }
+    }
+
     /** The books whose results the present connection has told. A leader removes each once the desk has its result. */
     public Iterator<Book> unsavedResults() {
         return unsavedResults.iterator();

@@ -23,10 +23,13 @@ public record PositionState(
         long hash,
         List<OfTrader> traders,
         Marks marks,
-        List<BookedAdjustment> adjustments) {
-    public static final PositionState NONE = new PositionState(null, List.of(), 0, List.of(), Marks.NONE, List.of());
+        List<BookedAdjustment> adjustments,
+        List<RemovedSymbols.Row> removedSymbols) {
+    public static final PositionState NONE =
+            new PositionState(null, List.of(), 0, List.of(), Marks.NONE, List.of(), List.of());
 
     public PositionState {
+        removedSymbols = Objects.requireNonNullElse(removedSymbols, List.of());
         marks = Objects.requireNonNullElse(marks, Marks.NONE);
         adjustments = Objects.requireNonNullElse(adjustments, List.of());
     }
@@ -53,6 +56,11 @@ public record PositionState(
      * @param carrying those sizes have yet to be read from the archive
      */
     public record Start(int shard, int shards, long archivedThrough, boolean carrying) {
+        /** The archive's sizes count the order's trades through this version. */
+        long carriedThrough(Order order) {
+            return carries(order) ? archivedThrough : 0;
+        }
+
         /** Whether this trade of the order counts only as carried size. A correction does not once the size has been given its venue. */
         boolean carries(Order order, Fill trade) {
             return carries(order) && trade.heldOverall() == null;
@@ -86,6 +94,7 @@ public record PositionState(
         List<OfTrader> all = new ArrayList<>();
         new TreeMap<>(view.traders)
                 .forEach((trader, own) -> all.add(new OfTrader(trader, own.contracts(), own.rows(), own.retired())));
-        return new PositionState(start, venues, hash, all, marks, List.copyOf(view.adjustments.values()));
+        return new PositionState(
+                start, venues, hash, all, marks, List.copyOf(view.adjustments.values()), removedSymbols);
     }
 }

@@ -97,8 +97,9 @@ final class PositionTable {
         return bytes + (long) contracts.size() * RunningTotals.bytes(venues);
     }
 
-    PositionState smallParts(PositionState.@Nullable Start start, PositionState.Marks marks) {
-        return new PositionState(start, List.copyOf(venues), hash, List.of(), marks, List.of());
+    PositionState smallParts(
+            PositionState.@Nullable Start start, PositionState.Marks marks, List<RemovedSymbols.Row> removedSymbols) {
+        return new PositionState(start, List.copyOf(venues), hash, List.of(), marks, List.of(), removedSymbols);
     }
 
     /** Of one trader, or of all if the name is empty. */

@@ -8,18 +8,18 @@ import io.crossvenue.core.desk.Resolution;
 import io.crossvenue.core.desk.Retired;
 import io.crossvenue.core.desk.SortedRows;
 import io.crossvenue.core.desk.VenueTerms;
-import io.crossvenue.core.order.Fill;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderIds;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
-import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +37,7 @@ public final class Positions {
     private final PositionTable table;
     private PositionState.@Nullable Start start;
     private SortedRows<BookedAdjustment> adjustments;
+    private final RemovedSymbols removedSymbols;
 
     // See PositionState.Marks.
     private long recordsSinceMicros;
@@ -63,6 +64,7 @@ public final class Positions {
         this.table = table;
         this.adjustments = adjustments;
         start = state.start();
+        removedSymbols = new RemovedSymbols(state.removedSymbols());
         recordsSinceMicros = state.marks().recordsSinceMicros();
         tradedMicros = state.marks().tradedMicros();
         tradedVersion = state.marks().tradedVersion();
@@ -72,7 +74,7 @@ public final class Positions {
 
     /** The state without its rows, which {@link PositionState#with} adds. */
     public PositionState smallParts() {
-        return table.smallParts(start, marks());
+        return table.smallParts(start, marks(), removedSymbols.all());
     }
 
     public PositionState.Marks marks() {
@@ -94,9 +96,9 @@ public final class Positions {
         }
     }
 
-    /** This time, or that of the last trade if it is a little later. Statements need trades to be dated in their order. */
-    public long inOrder(long nowMicros) {
-        return tradedMicros - nowMicros > STEP_BACK_MICROS_MAX ? nowMicros : Math.max(nowMicros, tradedMicros);
+    /** Statements need trades to be dated in their order. It is 0 if the last one's date is too far ahead to be true. */
+    public long lastTradeMicros(long nowMicros) {
+        return tradedMicros - nowMicros > STEP_BACK_MICROS_MAX ? 0 : tradedMicros;
     }
 
     /** Of one trader, or of all if the name is empty. */
@@ -115,7 +117,7 @@ public final class Positions {
                 retired ? of(trader, PositionTable.RETIRED + contract) : held,
                 venue -> table.keepsRecords()
                         && start != null
-                        && (!archived(order)
+                        && (!start.carries(order)
                                 || placedOn(venue, desk.adjustments().of(trader, contract))));
     }
 
@@ -190,6 +192,32 @@ public final class Positions {
         return Optional.empty();
     }
 
+    /** Names an unpaid position on the venue that was not traded under this symbol. Empty if there is none. */
+    public Optional<String> heldUnderAnother(String symbol, String venue, Contract contract, Desk desk) {
+        String name = contract.name();
+        String last = contract.on(venue) == null ? removedSymbols.of(name, venue) : contract.symbolOn(venue);
+        if (symbol.equals(last) || desk.ends().resolution(name).on(venue) != null) {
+            return Optional.empty();
+        }
+        requireComplete();
+        for (String trader : in(name).traders()) {
+            TraderPosition position = of(trader, name);
+            long size = position.costOn(venue).size();
+            // Size that was booked by hand on a venue that never had a symbol is waiting for its first.
+            boolean opening = last == null
+                    && size
+                            == desk.adjustments().of(trader, name).stream()
+                                    .filter(each -> each.venue().equals(venue))
+                                    .mapToLong(Adjustment::size)
+                                    .sum();
+            long held = size != 0 && !opening ? size : position.carriedOn().contains(venue) ? position.carried() : 0;
+            if (held != 0) {
+                return Optional.of(trader + " holds " + Sizes.text(held) + " on " + venue);
+            }
+        }
+        return Optional.empty();
+    }
+
     /** Books the desk's adjustments and the orders in memory, unless positions have already begun. Returns whether it did. */
     public boolean begin(PositionState.Start from, Desk desk, Supplier<List<Order>> inMemory) {
         if (start != null) {
@@ -198,10 +226,25 @@ public final class Positions {
         start = from;
         desk.adjustments().all().forEach(adjustment -> adjust(adjustment, 1, desk));
         adjustments = new SortedRows<>(); // Their places among the orders' trades are not known.
-        inMemory.get()
-                .forEach(order -> book(
-                        order, TraderPosition.unfilled(order), archived(order) ? from.archivedThrough() : 0, desk));
+        List<Order> orders = inMemory.get();
+        if (table.keepsRecords()) {
+            orders.forEach(order -> book(order, TraderPosition.unfilled(order), order.version(), desk));
+            bookInTheirOrder(orders, from, desk);
+        } else {
+            orders.forEach(order -> book(order, TraderPosition.unfilled(order), from.carriedThrough(order), desk));
+        }
         return true;
+    }
+
+    private void bookInTheirOrder(List<Order> orders, PositionState.Start from, Desk desk) {
+        orders.stream()
+                .flatMap(order -> OrderTrade.after(from.carriedThrough(order), order).stream())
+                .sorted(Comparator.comparingLong(each -> each.fill().version()))
+                .forEach(each -> trade(
+                        each.order().key().trader(),
+                        each.order().key().contract(),
+                        desk,
+                        position -> withTrades(position, List.of(each), desk)));
     }
 
     /** The trader holds this much in all. What the bookings do not explain is carried. */
@@ -250,50 +293,46 @@ public final class Positions {
         adjustments = adjustments.with(dropped);
         next.adjustments().notIn(before.adjustments()).forEach(added -> adjust(added, 1, next));
         retired.forEach(contract -> retireIfGone(contract, next));
+        if (table.keepsRecords()) {
+            removedSymbols.deskChanged(
+                    before, next, contract -> !in(contract).traders().isEmpty());
+        }
     }
 
     /** Books the order's trades that are newer than the version. */
     private void book(Order order, long opened, long bookedThrough, Desk desk) {
-        int firstFill = firstAfter(order.fills(), Fill::version, bookedThrough);
-        int firstCorrection =
-                firstAfter(order.corrections(), each -> each.trade().version(), bookedThrough);
-        boolean traded = firstFill < order.fills().size()
-                || firstCorrection < order.corrections().size();
+        List<OrderTrade> trades = OrderTrade.after(bookedThrough, order);
         String trader = order.key().trader();
         String contract = order.key().contract();
-        if (traded) {
+        if (!trades.isEmpty()) {
             trade(
                     trader,
                     contract,
                     desk,
-                    position -> withTrades(
-                            position.plusOpen(order.terms(), opened), order, firstFill, firstCorrection, desk));
+                    position -> withTrades(position.plusOpen(order.terms(), opened), trades, desk));
         } else if (opened != 0) {
             change(trader, contract, desk, position -> position.plusOpen(order.terms(), opened));
         }
     }
 
-    private TraderPosition withTrades(
-            TraderPosition before, Order order, int firstFill, int firstCorrection, Desk desk) {
+    private TraderPosition withTrades(TraderPosition before, List<OrderTrade> trades, Desk desk) {
         TraderPosition position = before;
-        for (int i = firstFill; i < order.fills().size(); i++) {
-            Fill fill = order.fills().get(i);
-            position = withTrade(position, order, fill, Posting.of(Booking.of(order.terms(), fill)), desk);
-        }
-        for (int i = firstCorrection; i < order.corrections().size(); i++) {
-            position = withTrade(position, order, order.corrections().get(i).trade(), Posting.of(order, i), desk);
+        for (OrderTrade trade : trades) {
+            boolean carried = start != null && start.carries(trade.order(), trade.fill());
+            position = (carried
+                            ? plusCarried(
+                                    position,
+                                    trade.posting().size(),
+                                    trade.order().key().contract(),
+                                    desk)
+                            : position.after(trade.posting()))
+                    .bookedAt(trade.fill().atMicros());
+            if (table.keepsRecords()) {
+                tradedMicros = trade.fill().atMicros();
+                tradedVersion = trade.fill().version();
+            }
         }
         return position;
-    }
-
-    private TraderPosition withTrade(TraderPosition position, Order order, Fill trade, Posting posting, Desk desk) {
-        if (table.keepsRecords() && trade.version() >= tradedVersion) {
-            tradedMicros = trade.atMicros();
-            tradedVersion = trade.version();
-        }
-        boolean carried = start != null && start.carries(order, trade);
-        return (carried ? plusCarried(position, posting.size(), order.key().contract(), desk) : position.after(posting))
-                .bookedAt(trade.atMicros());
     }
 
     /** Books an adjustment of this shard's, or takes it back if the sign is negative. */
@@ -357,17 +396,5 @@ public final class Positions {
             forgottenMicros = Math.max(forgottenMicros, lastChangeMicros(retired));
         }
         table.forgetRetired(contract);
-    }
-
-    private boolean archived(Order order) {
-        return start != null && start.carries(order);
-    }
-
-    private static <T> int firstAfter(List<T> trades, ToLongFunction<T> versionOf, long version) {
-        int first = trades.size();
-        while (first > 0 && versionOf.applyAsLong(trades.get(first - 1)) > version) {
-            first--;
-        }
-        return first;
     }
 }

@@ -70,7 +70,6 @@ final class Books {
     }
 
     void upgrade(LedgerRules rules) {
-        apply(new ShardCommand.Evict(ledger.version()));
         apply(new ShardCommand.AdoptRules(rules));
         if (rules.atLeast(LedgerRules.FROM_0_5) && !ledger.positions().complete()) {
             apply(new PositionCommand.BeginPositions(1));
@@ -88,15 +87,19 @@ final class Books {
 
     /** An order with a fill of this size at each price, all in one report. A negative size is a sale. */
     Order fill(String venue, long contracts, int... prices) {
+        return fill(rest(venue, contracts * prices.length), Math.abs(contracts), prices);
+    }
+
+    Order rest(String venue, long contracts) {
         if (!ledger.mayRouteTo(venue)) { // A bust of part of a fill quarantines its venue.
             change(new DeskChange.SetKill(new Kill(Kill.Scope.VENUE, venue), false));
         }
         long number = ledger.lastNumber() + 1;
-        long each = Sizes.of(Math.abs(contracts));
+
         Terms terms = new Terms(
                 contracts > 0 ? Side.BUY : Side.SELL,
                 Outcome.YES,
-                each * prices.length,
+                Sizes.of(Math.abs(contracts)),
                 contracts > 0 ? 9_900 : 100,
                 TimeInForce.GTC,
                 0);
@@ -107,13 +110,25 @@ final class Books {
                 Arrival.UNSEEN));
         apply(new Command.Route(
                 number, new Intent(new Listing(venue, CONTRACT, Outcome.YES), terms.limit(), terms.size(), true, 0)));
+        return orders.get(number);
+    }
+
+    Order fill(Order resting, long contracts, int... prices) {
+        Order order = orders.get(resting.number());
         List<Execution> fills = new ArrayList<>();
         for (int price : prices) {
-            fills.add(new Execution("x" + fills.size(), price, each, 0));
+            fills.add(new Execution("x" + (order.fills().size() + fills.size()), price, Sizes.of(contracts), 0));
         }
+        long filled = order.filled() + Sizes.of(contracts * prices.length);
         apply(new Command.Report(
-                number, orders.get(number).children().get(0).id(), ChildState.FILLED, terms.size(), fills, 0, ""));
-        return orders.get(number);
+                order.number(),
+                order.children().get(0).id(),
+                filled == order.terms().size() ? ChildState.FILLED : ChildState.WORKING,
+                filled,
+                fills,
+                0,
+                ""));
+        return orders.get(order.number());
     }
 
     void bust(Order order, int place, long contracts) {

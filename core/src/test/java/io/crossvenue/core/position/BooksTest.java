@@ -186,9 +186,22 @@ class BooksTest {
                 .containsOnly(0L);
     }
 
+    @Test
+    void anUpgradeBooksTheTradesOfOrdersInMemoryInTheOrderInWhichTheyCame() {
+        books = new Books(LedgerRules.FROM_0_4);
+        Order bid = books.rest("alder", 200);
+        books.fill(bid, 100, 2_000);
+        books.fill("birch", -100, 3_000);
+        books.fill(bid, 100, 8_000);
+        books.upgrade(LedgerRules.CURRENT);
+
+        assertThat(books.figures().averageMicros()).hasValue(800_000);
+    }
+
     private Order carry(long contracts, int price) {
         books = new Books(LedgerRules.FROM_0_4);
         Order order = books.fill("alder", contracts, price);
+        books.restart();
         books.upgrade(LedgerRules.CURRENT);
         return order;
     }

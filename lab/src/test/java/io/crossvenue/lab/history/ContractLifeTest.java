@@ -22,6 +22,7 @@ import io.crossvenue.venue.config.VenueEvent;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -220,6 +221,62 @@ class ContractLifeTest {
         routers.awaitReady();
 
         assertThat(routers.trade("again", 5).filled()).isEqualTo(5_00);
+    }
+
+    @Test
+    void sizeOnAVenueKeepsOutEverySymbolThereButTheOneThatItIsHeldUnder() {
+        Routers two = Routers.withBirch(2, 1);
+        two.trade("held", 10);
+        List<Contract> next = List.of(new Contract(
+                "C0", "", List.of(new Listing("alder", "NEXT", Outcome.YES), new Listing("birch", "C0", Outcome.YES))));
+
+        assertThat(refusal(two, front -> front.checkListings(next))).contains("ann holds 10");
+
+        two.ask(front -> front.checkListings(List.of(onlyOn("birch"))));
+        two.ask(front -> front.change("ops", new DeskChange.PutContracts(List.of(onlyOn("birch")))));
+        two.leader().host.kill();
+        two.awaitReady();
+        two.runFor(3_000);
+        assertThat(refusal(two, front -> front.checkListings(next))).contains("ann holds 10");
+        two.ask(front -> front.checkListings(List.of(new Contract("C0", "", List.of()))));
+
+        two.ask(front -> front.change("ops", adjust("out", -10)));
+        two.ask(front -> front.checkListings(next));
+    }
+
+    @Test
+    void anOpeningPositionDoesNotKeepItsVenuesFirstSymbolOut() {
+        Routers two = Routers.withBirch(2, 1);
+        two.ask(front -> front.change("ops", new DeskChange.PutContracts(List.of(onlyOn("birch")))));
+        two.ask(front -> front.change("ops", adjust("opening", 10)));
+
+        assertThat(refusal(two, front -> front.checkListings(List.of(new Contract("C0", "", List.of())))))
+                .isEqualTo("null");
+    }
+
+    @Test
+    void aResultThatItsVenuePutsBackStandsHoweverSoonThatIs() {
+        Routers two = Routers.withBirch(2, 2);
+        String name = OrderIds.shardOfContract("C0", 2) == 1 ? "C0" : Routers.onAnotherShard(2);
+        Consumer<BigDecimal> report =
+                payout -> two.birch.loop().execute(() -> two.birch.play(new VenueEvent.Resolve(name, payout)));
+        report.accept(BigDecimal.ONE);
+        two.runFor(3_000);
+        StatementTest.slowDisks(two, 300);
+
+        for (int millis = 100; millis <= 900; millis += 100) {
+            report.accept(BigDecimal.ZERO);
+            two.runFor(millis);
+            report.accept(BigDecimal.ONE);
+            two.runFor(8_000);
+
+            assertThat(two.ask(Front::confirmDesk)
+                            .ends()
+                            .resolution(name)
+                            .on("birch")
+                            .price())
+                    .isEqualTo(10_000);
+        }
     }
 
     private static Contract onlyOn(String venue) {

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossvenue.core.order.Order;
+import io.crossvenue.router.call.Timing;
 import io.crossvenue.router.front.Cursor;
 import io.crossvenue.router.front.Front;
 import io.crossvenue.venue.config.VenueEvent;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -48,6 +50,25 @@ class ExportReadsTest {
         assertThat(heard(routers, "", beforeOrder)).isTrue();
         assertThat(heard(routers, "someone else", now(routers) - 1_000_000)).isTrue();
         assertThat(heard(routers, "someone else", now(routers) + 1_000_000)).isFalse();
+    }
+
+    @Test
+    void aChildThatWasSettledByHandHoldsItsTradersSpanBackUntilItsVenueAnswers() {
+        Routers routers = Routers.trading(1);
+        String child = routers.rest("o").children().get(0).id();
+        routers.play(new VenueEvent.Cut(20.0));
+        routers.offerAt("0.01");
+        routers.runFor(10_000);
+        routers.ask(front -> front.settleByHand("ops", child, List.of(), "by phone", false, Timing.NONE));
+        long end = now(routers);
+        routers.runFor(3_000);
+
+        assertThat(heard(routers, "", end)).isFalse();
+        assertThat(heard(routers, ANN.name(), end)).isFalse();
+        assertThat(heard(routers, "someone else", end)).isTrue();
+
+        routers.await(() -> heard(routers, "", end));
+        assertThat(routers.order("o").netFilled()).isEqualTo(100_00);
     }
 
     @Test

@@ -122,7 +122,7 @@ class FinishedOrdersTest {
         assertThat(routers.ask(front -> front.positions("ann", "C0", "", 1)).rows())
                 .singleElement()
                 .matches(held -> held.size() >= 40_00);
-        assertThatThrownBy(() -> routers.ask(front -> front.stakes("ann", front.clockMicros() - 60_000_000)))
+        assertThatThrownBy(() -> StatementTest.rows(routers, routers.world.wallMicros() - 60_000_000, Long.MAX_VALUE))
                 .hasMessageContaining("the archive has lost orders");
         assertThat(routers.childrenAtVenue()).isEqualTo(40);
 

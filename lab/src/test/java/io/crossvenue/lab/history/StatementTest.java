@@ -1,6 +1,7 @@
 package io.crossvenue.lab.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossvenue.api.http.StatementReader;
 import io.crossvenue.core.desk.Adjustment;
@@ -8,10 +9,12 @@ import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Payout;
 import io.crossvenue.core.desk.Retired;
 import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.router.front.Front;
 import io.crossvenue.venue.config.Fault;
 import io.crossvenue.venue.config.Faults;
 import io.crossvenue.venue.config.VenueEvent;
+import io.crossvenue.virtual.Conditions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -179,6 +182,88 @@ class StatementTest {
         routers.runFor(2_000);
 
         assertThat(rows(routers, from, cut())).singleElement().asString().startsWith("C0,alder,0,2,200,");
+    }
+
+    @Test
+    void aDayWhoseOrdersHaveGoneIsRefusedEvenIfTheRetentionIsRaised() {
+        long from = cut();
+        routers.trade("bought", 100);
+        long to = cut();
+        routers.runFor(3 * RETENTION_MILLIS);
+        routers.restartKeepingOrdersFor(100 * RETENTION_MILLIS);
+
+        assertThatThrownBy(() -> rows(routers, from, to)).hasMessageContaining("no longer kept");
+        assertThat(rows(routers, to, cut())).containsExactly("C0,alder,100,0,0,0,0.00,0.00,0.00,100,50.00,0.00");
+    }
+
+    @Test
+    void aRouterThatCopiesTheArchiveLearnsWhatHasGone() {
+        long from = cut();
+        for (int n = 0; n < 40; n++) { // So many that the log no longer has the first.
+            routers.trade("o" + n, 1);
+        }
+        routers.runFor(3 * RETENTION_MILLIS);
+        routers.restartKeepingOrdersFor(100 * RETENTION_MILLIS);
+        Routers.Node asked = routers.nodes.get(0);
+        asked.host.kill();
+        asked.machine.disk().erase();
+        asked.start();
+        routers.awaitReady();
+
+        assertThatThrownBy(() -> rows(routers, from, cut())).hasMessageContaining("no longer kept");
+    }
+
+    @Test
+    void aDayWhoseContractHasBeenForgottenIsRefusedToo() {
+        long from = cut();
+        adjust("in", 100, 4_000);
+        resolve(10_000);
+        long to = cut();
+        routers.runFor(4 * RETENTION_MILLIS);
+        routers.restartKeepingOrdersFor(100 * RETENTION_MILLIS);
+
+        assertThatThrownBy(() -> rows(routers, from, to)).hasMessageContaining("no longer kept");
+    }
+
+    @Test
+    void aLateBookingKeepsARetiredNameForAsLongAgainAndUnpaidSizeUntilItIsGone() {
+        routers.trade("bought", 100);
+        adjust("out", -100, 5_000);
+        change(new DeskChange.Retire(List.of(new Retired("C0", 0))));
+        adjust("late", -100, 5_000);
+        routers.runFor(3 * RETENTION_MILLIS);
+        assertThat(routers.ask(front -> front.positions("ann", "", "", 10)).rows())
+                .singleElement()
+                .matches(held -> held.size() == -100_00);
+
+        long from = cut();
+        adjust("back", 100, 4_000);
+        long to = cut();
+        routers.runFor(RETENTION_MILLIS * 3 / 4);
+        assertThat(rows(routers, from, to)).containsExactly("C0,alder,-100,1,100,0,0.00,0.00,-40.00,0,0.00,10.00");
+        routers.await(() -> !routers.ask(Front::confirmDesk).knowsContract("C0"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0", "1"})
+    void aDayThatIsReadAtItsCutOffHasWhatWasStillBeingSaved(int shard) {
+        Routers two = Routers.sharded(1, 2);
+        String name = OrderIds.shardOfContract("C0", 2) == shard ? "C0" : Routers.onAnotherShard(2);
+        long from = two.world.wallMicros();
+        slowDisks(two, 200);
+        var unused = two.send(front -> front.change(
+                "ops",
+                new DeskChange.Adjust(
+                        List.of(new Adjustment("in", "ann", name, "alder", 100, 4_000, 0, "", "ops", 0)))));
+        two.runFor(50);
+
+        assertThat(rows(two, from, two.world.wallMicros() - 10_000)).hasSize(1);
+    }
+
+    static void slowDisks(Routers routers, long syncMillis) {
+        Conditions calm = Conditions.CALM;
+        routers.world.setConditions(new Conditions(
+                calm.network(), calm.handoff(), calm.worker(), Routers.exactly(syncMillis), calm.splitShare()));
     }
 
     static List<String> rows(Routers routers, long fromMicros, long toMicros) {

@@ -40,7 +40,8 @@ sealed interface ArchiveMessage {
             long highestRemoved,
             long removedDeadlineMicros,
             long wholeAfter,
-            long lostThrough)
+            long lostThrough,
+            Removals removals)
             implements ArchiveMessage {}
 
     /** In place of {@link Orders}: what the asker holds is not the start of this archive's history. */

@@ -1,5 +1,7 @@
 package io.crossvenue.router.archive;
 
+import java.util.Objects;
+
 /**
  * Where a store stands. It is written with every batch.
  *
@@ -18,14 +20,16 @@ record ArchivePosition(
         long clockMillis,
         long lostThrough,
         long highestRemoved,
-        long removedDeadlineMicros) {
-    static final ArchivePosition NEW = new ArchivePosition(0, 0, 0, 0, 0, 0, 0);
+        long removedDeadlineMicros,
+        Removals removals) {
+    static final ArchivePosition NEW = new ArchivePosition(0, 0, 0, 0, 0, 0, 0, Removals.NONE);
     private static final long UNKNOWN = Long.MAX_VALUE;
 
     ArchivePosition {
         // An earlier release's store lacks these. No order's number is above its version.
         highestRemoved = highestRemoved == 0 ? wholeAfter : highestRemoved;
         removedDeadlineMicros = removedDeadlineMicros == 0 && wholeAfter > 0 ? UNKNOWN : removedDeadlineMicros;
+        removals = Objects.requireNonNullElse(removals, Removals.untimed(wholeAfter));
     }
 
     ArchivePosition knowingOfLoss(long version) {
@@ -36,7 +40,8 @@ record ArchivePosition(
                 clockMillis,
                 Math.max(lostThrough, version),
                 highestRemoved,
-                removedDeadlineMicros);
+                removedDeadlineMicros,
+                removals);
     }
 
     ArchivePosition storedThrough(long version) {
@@ -45,10 +50,17 @@ record ArchivePosition(
 
     ArchivePosition endingAt(long version) {
         return new ArchivePosition(
-                version, wholeAfter, removedThrough, clockMillis, lostThrough, highestRemoved, removedDeadlineMicros);
+                version,
+                wholeAfter,
+                removedThrough,
+                clockMillis,
+                lostThrough,
+                highestRemoved,
+                removedDeadlineMicros,
+                removals);
     }
 
-    ArchivePosition skippedThrough(long version, long highestNumber, long deadlineMicros) {
+    ArchivePosition skippedThrough(long version, long highestNumber, long deadlineMicros, Removals skipped) {
         return version <= through
                 ? this
                 : new ArchivePosition(
@@ -58,10 +70,11 @@ record ArchivePosition(
                         clockMillis,
                         lostThrough,
                         Math.max(highestRemoved, highestNumber),
-                        latestWith(deadlineMicros));
+                        latestWith(deadlineMicros),
+                        removals.and(skipped));
     }
 
-    ArchivePosition withoutThrough(long version, long highestNumber, long deadlineMicros) {
+    ArchivePosition withoutThrough(long version, long highestNumber, long deadlineMicros, Removals all) {
         return new ArchivePosition(
                 through,
                 Math.max(wholeAfter, version),
@@ -69,7 +82,8 @@ record ArchivePosition(
                 clockMillis,
                 lostThrough,
                 Math.max(highestRemoved, highestNumber),
-                latestWith(deadlineMicros));
+                latestWith(deadlineMicros),
+                all);
     }
 
     /** The lost orders' deadlines are left out, because the venues' lists name those orders. */
@@ -83,7 +97,8 @@ record ArchivePosition(
                         clockMillis,
                         version,
                         Math.max(highestRemoved, version),
-                        latestWith(0));
+                        latestWith(0),
+                        removals.and(Removals.untimed(version)));
     }
 
     /** Removals whose deadlines are unknown are taken to reach up to the time at which that is first noticed. */
@@ -95,7 +110,8 @@ record ArchivePosition(
                 clockMillis + millis,
                 lostThrough,
                 highestRemoved,
-                removedDeadlineMicros == UNKNOWN ? wallMicros : removedDeadlineMicros);
+                removedDeadlineMicros == UNKNOWN ? wallMicros : removedDeadlineMicros,
+                removals);
     }
 
     /** Never 0, which would read as unknown. */

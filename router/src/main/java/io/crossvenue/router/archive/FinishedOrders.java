@@ -5,6 +5,7 @@ import io.crossvenue.core.order.Holding;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderFilter;
 import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.core.order.RemovedTrades;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +54,9 @@ public interface FinishedOrders {
 
     /** No order with a version above this one has been removed or lost. Ask after reading the orders. */
     long wholeAfter();
+
+    /** Ask after reading the orders. Those that are untimed have no bound unless a later order is stored. */
+    RemovedTrades removedTrades();
 
     /** This version or a later one, such that no order in between has a fill or a correction at or since the time. */
     long skipTradedBefore(long afterVersion, long micros);

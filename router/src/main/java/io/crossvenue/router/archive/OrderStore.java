@@ -6,6 +6,7 @@ import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderFilter;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.PackedOrder;
+import io.crossvenue.core.order.RemovedTrades;
 import io.crossvenue.platform.Tables;
 import io.crossvenue.platform.Tables.Change;
 import io.crossvenue.platform.Tables.Table;
@@ -217,6 +218,18 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
     }
 
     @Override
+    public RemovedTrades removedTrades() {
+        Removals removals = position.removals();
+        long untimedMicros = removals.untimedThrough() == 0
+                ? 0
+                : after(removals.untimedThrough(), 1).stream()
+                        .mapToLong(Order::updatedAtMicros)
+                        .findFirst()
+                        .orElse(Long.MAX_VALUE);
+        return new RemovedTrades(removals.bookedMicros(), removals.tradedMicros(), untimedMicros);
+    }
+
+    @Override
     public long skipTradedBefore(long afterVersion, long micros) {
         return TradeTimes.skip(tables, position, afterVersion, micros);
     }
@@ -320,6 +333,7 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
                 return false;
             }
             long latestMicros = 0;
+            Removals removals = next[0].removals();
             for (int i = 0; i < row.count(); i++) {
                 Order order = row.order(i);
                 long deadlineMicros = order.submitted().options().deadlineMicros();
@@ -327,8 +341,9 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
                     return false;
                 }
                 latestMicros = Math.max(latestMicros, deadlineMicros);
+                removals = removals.and(order);
             }
-            next[0] = next[0].withoutThrough(row.lastVersion(), row.highestNumber(), latestMicros);
+            next[0] = next[0].withoutThrough(row.lastVersion(), row.highestNumber(), latestMicros, removals);
             removed[0] += row.count();
             return removed[0] < PAGE_ROWS;
         });
@@ -383,7 +398,8 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
                         before.highestRemoved(),
                         before.removedDeadlineMicros(),
                         before.wholeAfter(),
-                        before.lostThrough());
+                        before.lostThrough(),
+                        before.removals());
             }
         }
     }
@@ -403,7 +419,8 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
                 position.skippedThrough(
                                 Math.min(page.through(), page.wholeAfter()),
                                 page.highestRemoved(),
-                                page.removedDeadlineMicros())
+                                page.removedDeadlineMicros(),
+                                page.removals())
                         .knowingOfLoss(entersGap ? Math.min(page.through(), page.lostThrough()) : 0)
                         .storedThrough(page.through()));
     }

@@ -110,6 +110,9 @@ public sealed interface Call {
     /** Answered with {@link Notice.Saved}, or refused if a fill that its venue dates before this time may yet come. */
     record CheckHeard(String owner, long beforeMicros) implements Call {}
 
+    /** Has the shard book nothing more with a date before this time. Answered with {@link Notice.DeskAt} once all that it did book has committed. */
+    record CloseSpan(long toMicros) implements Call {}
+
     /**
      * Answered with {@link Notice.Changes}, again and again, until it is abandoned or refused.
      *

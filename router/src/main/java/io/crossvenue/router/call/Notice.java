@@ -8,6 +8,7 @@ import io.crossvenue.core.desk.DeskVersion;
 import io.crossvenue.core.gateway.VenueFunds;
 import io.crossvenue.core.lead.ShardHealth;
 import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.RemovedTrades;
 import io.crossvenue.core.plan.MergedBook;
 import io.crossvenue.core.plan.Quote;
 import io.crossvenue.core.position.RetiredTotal;
@@ -68,7 +69,7 @@ public sealed interface Notice {
     record OneAt(long id, String orderId, long version, boolean changed) implements Notice {}
 
     /** A page of orders. */
-    record Many(long id, List<Order> orders) implements Notice {}
+    record Many(long id, List<Order> orders, RemovedTrades removed) implements Notice {}
 
     /** Every match from the number {@code restBelow} up, which is 0 once the search is over. */
     record Matches(long id, List<Order> orders, long restBelow) implements Notice {}

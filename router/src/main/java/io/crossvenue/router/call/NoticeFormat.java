@@ -5,6 +5,7 @@ import io.crossvenue.core.format.ByteReader;
 import io.crossvenue.core.format.ByteWriter;
 import io.crossvenue.core.format.EncodingException;
 import io.crossvenue.core.format.OrderFormat;
+import io.crossvenue.core.order.RemovedTrades;
 
 /** The binary form of the notices that are frequent or carry orders. */
 final class NoticeFormat {
@@ -29,7 +30,11 @@ final class NoticeFormat {
         } else if (notice instanceof Notice.OneAt at) {
             out.code(ONE_AT).text(at.orderId()).number(at.version()).flag(at.changed());
         } else if (notice instanceof Notice.Many many) {
-            out.code(MANY).list(many.orders(), OrderFormat::write);
+            out.code(MANY)
+                    .list(many.orders(), OrderFormat::write)
+                    .number(many.removed().bookedMicros())
+                    .number(many.removed().tradedMicros())
+                    .number(many.removed().untimedMicros());
         } else if (notice instanceof Notice.Changes changes) {
             out.code(CHANGES)
                     .list(changes.orders(), OrderFormat::write)
@@ -59,7 +64,9 @@ final class NoticeFormat {
         return switch (in.code()) {
             case ONE -> new Notice.One(id, OrderFormat.read(in), in.flag());
             case ONE_AT -> new Notice.OneAt(id, in.text(), in.number(), in.flag());
-            case MANY -> new Notice.Many(id, in.list(OrderFormat::read));
+            case MANY ->
+                new Notice.Many(
+                        id, in.list(OrderFormat::read), new RemovedTrades(in.number(), in.number(), in.number()));
             case CHANGES -> new Notice.Changes(id, in.list(OrderFormat::read), in.number(), in.flag(), in.flag());
             case CONFIRMED -> new Notice.Confirmed(id, in.number(), CallFormat.desk(in));
             case DESK_AT -> new Notice.DeskAt(id, CallFormat.desk(in));

@@ -339,6 +339,19 @@ public final class ClusterFront implements Front {
         return dispatch.callEveryShard(new Call.CheckHeard(owner, beforeMicros), Notice.Saved.class);
     }
 
+    /** Shard 0 dates adjustments and results, so the others close only once they have its desk. */
+    @Override
+    public CompletableFuture<?> closeSpan(long toMicros) {
+        Call close = new Call.CloseSpan(toMicros);
+        return dispatch.call(0, "", close, Notice.DeskAt.class)
+                .thenCompose(first -> Futures.all(IntStream.range(1, shards.size())
+                        .mapToObj(shard -> dispatch.call(
+                                        shard, "", new Call.AwaitDesk(first.version()), Notice.DeskAt.class)
+                                .thenCompose(current -> dispatch.call(shard, "", close, Notice.DeskAt.class)))
+                        .toList()))
+                .thenCompose(all -> confirmDesk());
+    }
+
     @Override
     public Subscription stream(String trader, Cursor from, StreamListener listener) {
         return new OrderStream(

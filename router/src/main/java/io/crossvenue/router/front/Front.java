@@ -19,6 +19,7 @@ import io.crossvenue.core.order.OrderFilter;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.core.order.Outcome;
+import io.crossvenue.core.order.RemovedTrades;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TokenRange;
 import io.crossvenue.core.plan.MergedBook;
@@ -173,6 +174,12 @@ public interface Front {
     CompletableFuture<?> checkHeard(String owner, long beforeMicros);
 
     /**
+     * Every read that begins afterwards sees all that will ever be booked with a date before this time. It fails if the time is about to
+     * come, and promises nothing for one that is over a minute ahead.
+     */
+    CompletableFuture<?> closeSpan(long toMicros);
+
+    /**
      * Follows a trader's orders through any failover. From {@link Cursor#START} it begins with the open orders and those
      * that have finished and are still in memory; from another cursor, with every order that has changed since. An order may
      * skip states, never goes back, and may trail an answer. Throws a {@link Refusal} for a cursor that does not fit this cluster.
@@ -203,7 +210,7 @@ public interface Front {
     /** Each shard's sums of its positions, which {@link Grouping#join} joins. An empty name stands for all. */
     CompletableFuture<PositionPage> sumPositions(Grouping by, String trader, String contract);
 
-    /** All of a trader's stakes, for a statement that begins at this time. It fails if the orders since then may not all be kept. */
+    /** All of a trader's stakes, for a statement that begins at this time. It fails if a stake that changed since then has been forgotten. */
     CompletableFuture<List<Stakes>> stakes(String trader, long sinceMicros);
 
     /** Enters an operator's reduce-only order in a trader's name. It passes that trader's kill switch. */
@@ -306,8 +313,13 @@ public interface Front {
      * Some orders.
      *
      * @param next null after the last page; one with long histories may hold fewer orders than its limit
+     * @param removed the trades of orders that would be on this page or a later one, if they were still kept
      */
-    record Page(List<Order> orders, @Nullable Cursor next) {}
+    record Page(List<Order> orders, @Nullable Cursor next, RemovedTrades removed) {
+        public Page(List<Order> orders, @Nullable Cursor next) {
+            this(orders, next, RemovedTrades.NONE);
+        }
+    }
 
     /** A FIX session as its last connection left it, and the epoch of the connection that has it now. */
     record OpenedSession(FixSession was, SessionEpoch epoch) {}

@@ -3,8 +3,8 @@ package io.crossvenue.router.front;
 import static io.crossvenue.router.front.Futures.map;
 
 import io.crossvenue.core.Refusal;
-import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderFilter;
+import io.crossvenue.core.order.RemovedTrades;
 import io.crossvenue.core.session.StreamPosition;
 import io.crossvenue.router.call.Call;
 import io.crossvenue.router.call.Notice;
@@ -29,10 +29,17 @@ final class OrderPaging {
         try {
             Refusal.require(limit >= 1 && limit <= PAGE_MAX, "limit must be from 1 to " + PAGE_MAX);
             List<Long> positions = positions(from, start);
-            List<CompletableFuture<List<Order>>> parts = IntStream.range(0, dispatch.count())
+            List<CompletableFuture<Notice.Many>> parts = IntStream.range(0, dispatch.count())
                     .mapToObj(shard -> orders(shard, call.apply(positions.get(shard))))
                     .toList();
-            return map(Futures.all(parts), all -> join.of(positions, all, limit));
+            return map(Futures.all(parts), all -> {
+                Page page =
+                        join.of(positions, all.stream().map(Notice.Many::orders).toList(), limit);
+                return new Page(
+                        page.orders(),
+                        page.next(),
+                        all.stream().map(Notice.Many::removed).reduce(RemovedTrades.NONE, RemovedTrades::and));
+            });
         } catch (Refusal refusal) {
             return CompletableFuture.failedFuture(refusal);
         }
@@ -65,8 +72,8 @@ final class OrderPaging {
         return from.positions().isEmpty() ? Collections.nCopies(dispatch.count(), start) : from.positions();
     }
 
-    private CompletableFuture<List<Order>> orders(int shard, Call call) {
+    private CompletableFuture<Notice.Many> orders(int shard, Call call) {
         String by = call instanceof Call.Newest list ? list.owner() : "";
-        return dispatch.read(shard, by, call, ShardReads.CONFIRMED, many -> ((Notice.Many) many).orders());
+        return dispatch.read(shard, by, call, ShardReads.CONFIRMED, Notice.Many.class::cast);
     }
 }

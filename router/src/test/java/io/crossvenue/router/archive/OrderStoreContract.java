@@ -194,7 +194,7 @@ abstract class OrderStoreContract {
     @Test
     void aCopyTakesTheOrdersBeforeAGapThatIsNotMarkedAsALoss() {
         store.append(packed(range(1, 3)));
-        store.write(store.newBatch(), store.position().skippedThrough(version(6), 6, 0));
+        store.write(store.newBatch(), store.position().skippedThrough(version(6), 6, 0, Removals.NONE));
         store.append(packed(range(7, 8)));
         try (OrderStore copy = new OrderStore(tables(folder.resolve("copy")))) {
             copy.accept(store.holdingsPage(Rows.HOLDINGS_START));
@@ -329,11 +329,11 @@ abstract class OrderStoreContract {
     @Test
     void aStoreInAnotherFormatIsRefused() {
         try (Tables newer = tables(folder.resolve("newer"))) {
-            newer.write(List.of(new Tables.Change(Tables.Table.GENERAL, Rows.FORMAT, new byte[] {4})));
+            newer.write(List.of(new Tables.Change(Tables.Table.GENERAL, Rows.FORMAT, new byte[] {5})));
         }
 
         assertThatThrownBy(() -> new OrderStore(tables(folder.resolve("newer"))))
-                .hasMessageContaining("format 4");
+                .hasMessageContaining("format 5");
     }
 
     /** By trader, from all the pages of holdings. */

@@ -332,7 +332,7 @@ class ShardArchiveTest {
             try (OrderStore store =
                     new OrderStore(new DiskTables(node.machine.start().disk(), Archives.FOLDER))) {
                 store.accept(new ArchiveMessage.Orders(
-                        version(gapEnd), version(gapEnd), List.of(), 0, 0, version(gapEnd), 0));
+                        version(gapEnd), version(gapEnd), List.of(), 0, 0, version(gapEnd), 0, Removals.NONE));
                 store.sync();
             }
             node.restart();

@@ -52,10 +52,11 @@ public final class Proposals {
         return ahead;
     }
 
-    /** The time that the replicas will apply the next command with. */
+    /** The time that the replicas will apply the next command with. It is in no span of which a statement has been given. */
     public long atMicros() {
         long now = time.wallMicros();
-        return batch.isEmpty() || Math.abs(now - batchMicros) > SHARED_MICROS ? now : batchMicros;
+        long earliest = Math.max(ahead.clockMicros(), ahead.positions().lastTradeMicros(now));
+        return Math.max(earliest, batch.isEmpty() || Math.abs(now - batchMicros) > SHARED_MICROS ? now : batchMicros);
     }
 
     /** Returns whether the command changes anything, and logs it only if so. Throws the ledger's {@link Refusal}. */

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * What only a contract's own shard can say of an edit, because it alone knows the orders, the positions and the books.
@@ -39,9 +40,9 @@ public final class ContractChecks {
 
         for (Contract contract : proposed) {
             String name = contract.name();
-            if (market.keeps(name) && isAnotherMarket(contract)) {
+            if (market.keeps(name)) {
                 refuseIf(
-                        unpaid(name)
+                        heldInAnotherMarket(contract)
                                 .map(
                                         held -> held + " in " + name
                                                 + ", which would count against the market that takes this name."
@@ -78,16 +79,30 @@ public final class ContractChecks {
         }
     }
 
+    /** Names a position that the contract's new symbols may have nothing to do with. */
+    private Optional<String> heldInAnotherMarket(Contract next) {
+        Desk desk = ahead().desk();
+        Contract old = desk.contract(next.name());
+        if (old == null || !next.hasSymbolBeyond(old, desk.venues())) {
+            return Optional.empty();
+        }
+        return isAnotherMarket(next)
+                ? unpaid(next.name())
+                : desk.venues().stream()
+                        .flatMap(venue -> Stream.ofNullable(next.on(venue.name())))
+                        .flatMap(listing ->
+                                ahead()
+                                        .positions()
+                                        .heldUnderAnother(listing.symbol(), listing.venue(), old, desk)
+                                        .stream())
+                        .findFirst();
+    }
+
     /**
      * A symbol that was wrong is corrected beside others that go on trading. Any other new symbol may be that of the
      * next market.
      */
     private boolean isAnotherMarket(Contract next) {
-        Desk desk = ahead().desk();
-        Contract old = desk.contract(next.name());
-        if (old == null || !next.hasSymbolBeyond(old, desk.venues())) {
-            return false;
-        }
         Map<Boolean, List<Book>> byKept = market.books(next.name()).stream()
                 .collect(Collectors.partitioningBy(
                         book -> book.listing().symbol().equals(next.symbolOn(book.venue()))));

@@ -80,8 +80,9 @@ public final class DeskKeeper {
         lastWord.checkDeskChange(own(), whole);
         DeskBounds.check(own(), whole);
         own().requireNoRevokedKey(whole);
-        propose(Revision.following(own().version(), token, by, term.wallMicros(), change)
-                .with(lastWord.date()));
+        // A statement may have been given up to the log's clock.
+        long atMicros = Math.max(term.wallMicros(), term.leader.ahead().clockMicros());
+        propose(Revision.following(own().version(), token, by, atMicros, change).with(lastWord.date()));
         return own().version();
     }
 

@@ -5,6 +5,7 @@ import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.DeskChanges;
 import io.crossvenue.core.desk.Payout;
+import io.crossvenue.core.desk.Resolution;
 import io.crossvenue.core.desk.Revision;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.ledger.Ledger;
@@ -36,12 +37,14 @@ public final class ReportedResults {
     private final Ledger committed;
     private final Market market;
     private Set<Payout> lastAsked = Set.of();
+    private Desk compared;
 
     public ReportedResults(RouterContext context, LeaderTerm term, Ledger committed, Market market) {
         this.context = context;
         this.term = term;
         this.committed = committed;
         this.market = market;
+        compared = committed.desk();
     }
 
     public void start() {
@@ -53,6 +56,16 @@ public final class ReportedResults {
 
     private void report() {
         Desk desk = committed.desk();
+        // An earlier request can still save a result that its venue has since taken back.
+        desk.compareRows(compared, (old, now) -> {
+            if (now instanceof Resolution changed
+                    && !changed.isEmpty()
+                    && market.keeps(changed.words().get(0).contract())) {
+                market.books(changed.words().get(0).contract())
+                        .forEach(book -> market.feed(book.venue()).compareResultAgain(book));
+            }
+        });
+        compared = desk;
         List<Payout> unsaved = new ArrayList<>();
         for (VenueTerms venue : desk.venues()) {
             Iterator<Book> books = market.feed(venue.name()).unsavedResults();

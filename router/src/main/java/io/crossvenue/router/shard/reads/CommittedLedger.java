@@ -53,6 +53,10 @@ public final class CommittedLedger {
         return ledger.get().positions().start();
     }
 
+    PositionState.Marks positionMarks() {
+        return ledger.get().positions().marks();
+    }
+
     History history() {
         return ledger.get().history();
     }

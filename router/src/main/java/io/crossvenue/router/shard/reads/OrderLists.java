@@ -2,7 +2,9 @@ package io.crossvenue.router.shard.reads;
 
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.RefusalCode;
+import io.crossvenue.core.history.History;
 import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.RemovedTrades;
 import io.crossvenue.core.session.StreamPosition;
 import io.crossvenue.platform.Host;
 import io.crossvenue.router.RouterEvent;
@@ -67,23 +69,27 @@ final class OrderLists {
     }
 
     void newest(Caller caller, Call.Newest call) {
-        Consumer<List<Order>> answer = stored -> tell(
+        Consumer<Kept> answer = stored -> tell(
                 caller,
+                stored.removed,
                 merge(
                         committed.newest(call.owner(), call.openOnly(), call.beforeNumber()),
-                        stored,
+                        stored.orders,
                         NEWEST_FIRST,
                         call.limit()));
         if (call.openOnly()) {
-            answer.accept(List.of());
+            answer.accept(Kept.NONE);
         } else {
-            archive.read(caller, orders -> orders.ofTrader(call.owner(), call.beforeNumber(), call.limit()), answer);
+            archive.read(
+                    caller,
+                    orders -> new Kept(orders.ofTrader(call.owner(), call.beforeNumber(), call.limit()), orders),
+                    answer);
         }
     }
 
     void finished(Caller caller, Call.Finished call) {
         long after = call.afterVersion();
-        archive.read(caller, orders -> new Kept(stored(orders, call), orders.wholeAfter()), kept -> {
+        archive.read(caller, orders -> new Kept(stored(orders, call), orders), kept -> {
             if (call.whole() && committed.skipped(after)) {
                 throw new Refusal(
                         RefusalCode.CURSOR_TOO_OLD,
@@ -97,6 +103,7 @@ final class OrderLists {
             }
             tell(
                     caller,
+                    after < kept.wholeAfter ? kept.removed : RemovedTrades.NONE,
                     merge(
                             committed.finishedAfter(call.owner(), after),
                             applied(kept.orders),
@@ -105,7 +112,13 @@ final class OrderLists {
         });
     }
 
-    private record Kept(List<Order> orders, long wholeAfter) {}
+    private record Kept(List<Order> orders, long wholeAfter, RemovedTrades removed) {
+        static final Kept NONE = new Kept(List.of(), 0, RemovedTrades.NONE);
+
+        Kept(List<Order> read, FinishedOrders from) {
+            this(read, from.wholeAfter(), from.removedTrades());
+        }
+    }
 
     private static List<Order> stored(FinishedOrders orders, Call.Finished call) {
         long since = call.tradedSinceMicros();
@@ -131,13 +144,12 @@ final class OrderLists {
                 committed.version(),
                 foreign || storedAfter < kept.wholeAfter);
         if (storedAfter >= committed.evictedThrough()) {
-            catchUp.accept(new Kept(List.of(), 0));
+            catchUp.accept(Kept.NONE);
         } else {
             host.count(RouterEvent.STREAM_RESUMED_FROM_ARCHIVE);
             archive.read(
                     caller,
-                    orders -> new Kept(
-                            orders.ofTraderAfter(call.trader(), storedAfter, CATCH_UP_PAGE), orders.wholeAfter()),
+                    orders -> new Kept(orders.ofTraderAfter(call.trader(), storedAfter, CATCH_UP_PAGE), orders),
                     catchUp);
         }
     }
@@ -148,8 +160,17 @@ final class OrderLists {
         return stored.stream().takeWhile(order -> order.version() <= version).toList();
     }
 
-    private static void tell(Caller caller, OrderPage page) {
-        caller.tell(new Notice.Many(caller.id(), page.orders()));
+    private void tell(Caller caller, RemovedTrades removed, OrderPage page) {
+        caller.tell(new Notice.Many(caller.id(), page.orders(), removed.untimedAtMost(lastUntimedMicros())));
+    }
+
+    /** Orders leave the archive with no record of their times only before the upgrade to 0.6.0, or by an accepted loss. */
+    private long lastUntimedMicros() {
+        long upgradeMicros = committed.positionMarks().recordsSinceMicros();
+        History history = committed.history();
+        return upgradeMicros == 0
+                ? Long.MAX_VALUE
+                : Math.max(upgradeMicros, history.archiveLostThrough() > 0 ? history.lastLossMicros() : 0);
     }
 
     /** The held orders come sorted. Where the sorting takes two orders for one, the held one counts: it may have been corrected since it was stored. */

@@ -3,6 +3,7 @@ package io.crossvenue.router.shard.reads;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.desk.Desk;
+import io.crossvenue.core.order.RemovedTrades;
 import io.crossvenue.core.position.PositionState;
 import io.crossvenue.core.position.PositionView;
 import io.crossvenue.core.position.Stakes;
@@ -33,16 +34,14 @@ public final class PositionReads {
     private final Executor worker;
     private final CommittedLedger committed;
     private final ToLongFunction<String> marks;
-    private final long retentionMillis;
 
     /** The first is under way. */
     private final Deque<Sum> sums = new ArrayDeque<>();
 
     private record Sum(Caller caller, Call.SumPositions call) {}
 
-    public PositionReads(
-            Loop loop, Executor worker, CommittedLedger committed, ToLongFunction<String> marks, long retentionMillis) {
-        this.retentionMillis = retentionMillis;
+    public PositionReads(Loop loop, Executor worker, CommittedLedger committed, ToLongFunction<String> marks) {
+
         this.loop = loop;
         this.worker = worker;
         this.committed = committed;
@@ -78,15 +77,7 @@ public final class PositionReads {
     }
 
     private void stakes(Caller caller, Call.ShowStakes call) {
-        Refusal.require(
-                call.sinceMicros() >= loop.wallMicros() - retentionMillis * 1_000,
-                "a statement can begin at most retentionDays ago, since older orders are not kept");
-        if (committed.history().archiveLostThrough() > 0
-                && committed.history().lastLossMicros() >= call.sinceMicros()) {
-            throw new Refusal(
-                    RefusalCode.CONFLICT,
-                    "the archive has lost orders that positions still count, so begin after the time of that loss");
-        }
+        new RemovedTrades(committed.positionMarks().forgottenMicros(), 0, 0).requireNoneBookedSince(call.sinceMicros());
         PositionView view = committed.positions(call.trader());
         Desk desk = committed.desk();
         long version = committed.version();

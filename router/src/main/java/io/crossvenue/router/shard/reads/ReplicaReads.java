@@ -28,6 +28,7 @@ import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -58,7 +59,7 @@ public final class ReplicaReads {
             Executor sliced,
             CommittedLedger committed,
             Archive archive,
-            long retentionMillis,
+            LongSupplier keptSinceMicros,
             Function<String, BookCopy> books) {
         this.shards = shards;
         this.host = host;
@@ -68,12 +69,7 @@ public final class ReplicaReads {
         Function<Archive.Urgency, OrderLists.Stored> stored = urgency -> new StoredReads(new ArchiveReader(
                 host, archive, urgency, committed::evictedThrough, committed::history, loop::schedule));
         searched = stored.apply(Archive.Urgency.SEARCH);
-        lists = new OrderLists(
-                host,
-                committed,
-                followers,
-                stored.apply(Archive.Urgency.BACKGROUND),
-                () -> loop.wallMicros() - retentionMillis * 1_000);
+        lists = new OrderLists(host, committed, followers, stored.apply(Archive.Urgency.BACKGROUND), keptSinceMicros);
     }
 
     /** Says who answers a kind of read. The handler may throw a {@link Refusal}. */

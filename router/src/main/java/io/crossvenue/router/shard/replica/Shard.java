@@ -126,14 +126,13 @@ public final class Shard implements StateMachine {
                 sliced,
                 new CommittedLedger(() -> ledger),
                 archive,
-                context.settings().archive().retentionMillis(),
+                this::keptSinceMicros,
                 this::copyBooks);
         new PositionReads(
                         loop,
                         context.host().newWorker("positions-" + ids.shard()),
                         new CommittedLedger(() -> ledger),
-                        this::markMicros,
-                        context.settings().archive().retentionMillis())
+                        this::markMicros)
                 .addTo(reads);
         fronts = new FrontLinks(loop, sliced, this::role, () -> service, reads);
         replica = replication.join(ids.shard(), loop, this);
@@ -310,6 +309,12 @@ public final class Shard implements StateMachine {
     private long markMicros(String contract) {
         MajorityClock clock = context.clock().ofShard(ids.shard());
         return clock.known() ? termStart.latest().leader.markMicros(contract, clock.micros()) : Valuation.NO_MARK;
+    }
+
+    /** By the shard's time, so that one fast clock makes no lost order pass for an old one. */
+    private long keptSinceMicros() {
+        MajorityClock clock = context.clock().ofShard(ids.shard());
+        return clock.known() ? clock.micros() - context.settings().archive().retentionMillis() * 1_000 : 0;
     }
 
     private BookCopy copyBooks(String contract) {

@@ -1,12 +1,14 @@
 package io.crossvenue.router.shard.replica;
 
 import io.crossvenue.core.Refusal;
+import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.gateway.VenueFunds;
 import io.crossvenue.core.history.History;
 import io.crossvenue.core.lead.HealthCheck;
 import io.crossvenue.core.lead.UnheardFills;
 import io.crossvenue.core.ledger.HistoryCommand;
 import io.crossvenue.core.ledger.Ledger;
+import io.crossvenue.core.ledger.ShardCommand;
 import io.crossvenue.core.market.Market;
 import io.crossvenue.router.call.Call;
 import io.crossvenue.router.call.Caller;
@@ -16,12 +18,19 @@ import io.crossvenue.router.shard.leader.LeaderTerm;
 import io.crossvenue.router.shard.leader.RouterContext;
 import io.crossvenue.router.shard.reads.SharedConfirmations;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /** Answers the calls about the shard as a whole: how far it has committed, its health, and its wait for a venue. */
 record ShardCalls(
         RouterContext context, LeaderTerm term, Ledger committed, Market market, SharedConfirmations confirmations) {
+    /** Whoever gives an end further ahead than this knows that the span is not over, and wants what there is so far. */
+    private static final long SO_FAR_MICROS = TimeUnit.MINUTES.toMicros(1);
+
     void addTo(CallHandlers handlers) {
+        handlers.on(Call.CloseSpan.class, this::closeSpan);
         handlers.on(Call.ReadIndex.class, (caller, read) -> readIndex(caller));
         handlers.on(Call.ShowHealth.class, (caller, show) -> showHealth(caller));
         handlers.on(Call.CheckHeard.class, this::checkHeard);
@@ -44,9 +53,36 @@ record ShardCalls(
     }
 
     private void checkHeard(Caller caller, Call.CheckHeard check) {
-        confirmations.whenConfirmed(() -> UnheardFills.before(
-                        check.beforeMicros(), check.owner(), term.leader, term.wallMicros())
-                .ifPresentOrElse(caller::refuse, () -> term.tellWhenCommitted(caller, new Notice.Saved(caller.id()))));
+        atEndOfSpan(
+                check.beforeMicros(),
+                over -> (over
+                                ? UnheardFills.before(
+                                        check.beforeMicros(), check.owner(), term.leader, term.wallMicros())
+                                : Optional.<Refusal>empty())
+                        .ifPresentOrElse(
+                                caller::refuse, () -> term.tellWhenCommitted(caller, new Notice.Saved(caller.id()))));
+    }
+
+    private void closeSpan(Caller caller, Call.CloseSpan close) {
+        atEndOfSpan(
+                close.toMicros(),
+                over -> term.tellWhenCommitted(
+                        caller,
+                        new Notice.DeskAt(
+                                caller.id(), term.leader.ahead().desk().version())));
+    }
+
+    /** Moves the log's clock to the end of a span that is over, so that no leader dates anything within it again. */
+    private void atEndOfSpan(long toMicros, Consumer<Boolean> then) {
+        long nowMicros = term.wallMicros();
+        boolean over = toMicros <= nowMicros;
+        if (over) {
+            term.leader.propose(new ShardCommand.AdvanceClock(toMicros));
+        } else if (toMicros <= nowMicros + SO_FAR_MICROS) {
+            throw new Refusal(
+                    RefusalCode.SPAN_INCOMPLETE, "the span is not over, so it may gain trades; try again once it is");
+        }
+        confirmations.whenConfirmed(() -> then.accept(over));
     }
 
     private void showBalances(Caller caller) {

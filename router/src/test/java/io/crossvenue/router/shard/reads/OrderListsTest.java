@@ -9,6 +9,7 @@ import io.crossvenue.core.ledger.LedgerRules;
 import io.crossvenue.core.ledger.LedgerState;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderIds;
+import io.crossvenue.core.order.RemovedTrades;
 import io.crossvenue.core.position.PositionState;
 import io.crossvenue.platform.Host;
 import io.crossvenue.router.archive.Finished;
@@ -90,7 +91,7 @@ class OrderListsTest implements OrderLists.Stored {
 
         lists.finished(front.caller(call), call);
 
-        assertThat(front.told).containsExactly(new Notice.Many(CALL, orders.subList(0, 6)));
+        assertThat(front.told).containsExactly(new Notice.Many(CALL, orders.subList(0, 6), RemovedTrades.NONE));
     }
 
     @Override

@@ -24,7 +24,14 @@ class ReplicaReadsTest {
         Ledger ledger = new Ledger(new OrderIds("K7Q2M9XA", 0), order -> {});
         ledger.apply(new DeskCommand.Revise(new Revision(1, 0, "init", 0, new DeskChange.Together(List.of()))), 0);
         ReplicaReads reads = new ReplicaReads(
-                1, host, host.newLoop("shard"), Runnable::run, new CommittedLedger(() -> ledger), null, 0, contract -> {
+                1,
+                host,
+                host.newLoop("shard"),
+                Runnable::run,
+                new CommittedLedger(() -> ledger),
+                null,
+                () -> 0,
+                contract -> {
                     Invariant.check(false, "the time is not known");
                     return null;
                 });

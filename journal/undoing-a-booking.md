@@ -1,0 +1,16 @@
+# Undoing a booking in a moving average
+
+**The problem.** A position's cost is a moving average, and a bust, a new price or an undo can come long after its trade. 0.5.0 guessed from the present position what that trade had done, and [one bust turned a loss of $11 into a profit of $589](bugs/w3-bust-at-a-later-price.md).
+
+| Option | Why not, or why |
+|---|---|
+| Book the whole history again | It is exact, but the ledger cannot read the archive, and retention removes the history. Not tried. |
+| Keep each position's last few bookings | Every change of an order rewrites its position's row, and older trades would still need a second mechanism. Not tried. |
+| Record the size and cost held before each booking | It brings closed size back at its own cost. It cannot tell how much of a purchase is still held, so busting one that was sold still moves the cost of later ones. |
+| **Also record a running turnover** | Chosen. A close takes the same share of every earlier purchase. The position adds up the logarithms of those shares, and the rise since a purchase gives the share of it that is left. |
+
+**What is exact.** Size, cash and total profit always are. The cost equals that of the corrected history, to within rounding, if nothing in the position has been corrected since the trade, and, for a bust, if no later trade closes size in either history. `RandomBooksTest` checks that against a list of every booking.
+
+**What is not.** Otherwise the rule is fixed, but a replay would split the profit differently until the position is next flat. What is left of a busted purchase comes out at its price, and the sales that had closed the rest now close other size at the present average. If there is none, they open a short at the average price of the last unbroken run of sales. A busted sale brings its contracts back at the cost that it recorded, even if their purchase has been corrected since.
+
+**Older data.** A trade with no record is corrected by the old guess, which is also how 0.5.0's logs replay.
