@@ -295,6 +295,24 @@ class LeaseTest {
         assertThat(routers.refused(answers.get(499)).code()).isEqualTo(RefusalCode.TOO_FAST);
     }
 
+    @Test
+    void aHeldRenewalUndoesNoLaterLengthUnderANewLeader() {
+        renew();
+        long sent = routers.ask(front -> CompletableFuture.completedFuture(front.clockMicros()));
+        Lease longer = new Lease(LEASE.id(), 3_600_000);
+        routers.runFor(200);
+        renew();
+        routers.leader().host.kill();
+        routers.awaitReady();
+
+        assertThat(routers.refused(routers.send(front -> front.renewLease(
+                                longer, Timing.arrived(sent, sent, 1, 1).ageless())))
+                        .detail())
+                .contains("another renewal of this lease");
+        routers.runFor(100);
+        routers.ask(front -> front.renewLease(longer, front.now()));
+    }
+
     private void quote() {
         renew();
         routers.ask(front -> front.submit(key("quote"), LEASED));

@@ -75,10 +75,12 @@ public final class LeaseKeeper {
     public void start(CallHandlers handlers) {
         handlers.on(Call.RenewLease.class, (caller, call) -> renew(caller, call.lease()));
         handlers.on(Call.ProlongLease.class, (caller, call) -> prolong(caller, call.lease()));
+        // The last leader may have had a renewal at any time until now, so no older one may change a length.
+        ChangeDate unknown = new ChangeDate(0, term.wallMicros(), 0, 0);
         for (Lease lease : leases().all()) {
             long lengthNs = lease.ttlMillis() * Time.MILLIS;
             Timer whole = new Timer(term.nowNs(), lengthNs, served.nowNs() + lengthNs + TAKEOVER_NS);
-            renewals.put(lease.id(), new Renewal(whole, ChangeDate.NONE));
+            renewals.put(lease.id(), new Renewal(whole, unknown));
         }
         look();
     }
