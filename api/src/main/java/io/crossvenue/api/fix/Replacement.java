@@ -12,6 +12,7 @@ import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.router.call.Timing;
 import io.crossvenue.router.front.Front;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -73,7 +74,7 @@ final class Replacement {
         if (sessionContext.checkpoints().endsForATakeover()) {
             return;
         }
-        Timing timing = new Timing(dateAfter(order), lapsesMicros(), true, 0, null, origin.resent());
+        Timing timing = new Timing(dateAfter(order), lapsesMicros(), true, 0, null, origin.resent(), List.of());
         sessionContext
                 .calls()
                 .change(

@@ -18,6 +18,7 @@ import io.crossvenue.router.front.Front;
 import io.crossvenue.router.front.PendingAnswer;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -57,10 +58,15 @@ final class OrderBatch {
         Trader trader = call.trader();
         List<Change> cancels = read(body, "cancel", List.of("orderId"), item -> cancel(trader, item));
         Map<String, List<Change>> changes = new LinkedHashMap<>();
+        Map<OrderRef, List<String>> amendIds = new HashMap<>();
         changes.put("cancel", cancels);
         changes.put(
                 "amend",
-                read(body, "amend", List.of("orderId", "amendId", "size", "limit"), item -> amend(trader, item)));
+                read(
+                        body,
+                        "amend",
+                        List.of("orderId", "amendId", "size", "limit"),
+                        item -> amend(trader, item, amendIds)));
         changes.put("submit", read(body, "submit", OrderJson.ORDER_FIELDS, item -> submit(trader, item)));
         int count = changes.values().stream().mapToInt(List::size).sum();
         Refusal.require(
@@ -119,10 +125,16 @@ final class OrderBatch {
         return new Change(timing -> front.cancel(trader, order), OrderCalls::cancelStatus);
     }
 
-    private Change amend(Trader trader, JsonFields item) {
+    private Change amend(Trader trader, JsonFields item, Map<OrderRef, List<String>> idsByOrder) {
         OrderRef order = new OrderRef.ById(item.text("orderId"));
         Amendment amendment = OrderJson.amendment(item);
-        return new Change(timing -> front.amend(trader, order, amendment, timing), OrderCalls::amendStatus);
+        List<String> ids = idsByOrder.computeIfAbsent(order, first -> new ArrayList<>());
+        ids.add(amendment.id());
+        int next = ids.size();
+        return new Change(
+                timing -> front.amend(
+                        trader, order, amendment, timing.followedBy(List.copyOf(ids.subList(next, ids.size())))),
+                OrderCalls::amendStatus);
     }
 
     private Change submit(Trader trader, JsonFields item) {

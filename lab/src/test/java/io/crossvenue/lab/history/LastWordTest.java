@@ -50,6 +50,18 @@ class LastWordTest {
     }
 
     @Test
+    void aRepeatedBatchsRefusedAmendmentUndoesNoLaterOneOfThatBatch() {
+        routers.rest("quote");
+        routers.result(amend(quick, "first", 300, arrivedNow().followedBy(List.of("second", "third"))));
+        routers.result(amend(quick, "third", 200, null));
+        routers.runFor(500);
+
+        assertThat(routers.refusal(amend(slow, "second", 900, arrivedNow().followedBy(List.of("third")))))
+                .isEqualTo(Kind.OVERTAKEN);
+        assertThat(size()).isEqualTo(200_00);
+    }
+
+    @Test
     void noCopyOfAnAmendmentThatFoundTooManyWaitingIsTakenOnceThereIsRoom() {
         routers.rest("quote");
         routers.play(new VenueEvent.Halt(30.0));

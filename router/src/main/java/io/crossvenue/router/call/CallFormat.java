@@ -92,7 +92,8 @@ final class CallFormat {
                 .flag(timing.fixed())
                 .number(timing.seenRevision())
                 .optional(timing.epoch(), CallFormat::epoch)
-                .flag(timing.mayRepeat());
+                .flag(timing.mayRepeat())
+                .list(timing.laterAmendIds(), ByteWriter::text);
     }
 
     private static Timing timing(ByteReader in) {
@@ -102,7 +103,8 @@ final class CallFormat {
                 in.flag(),
                 in.intNumber(),
                 in.optional(CallFormat::epoch),
-                in.flag());
+                in.flag(),
+                in.list(ByteReader::text));
     }
 
     private static void epoch(ByteWriter out, SessionEpoch epoch) {

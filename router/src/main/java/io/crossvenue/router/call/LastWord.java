@@ -17,6 +17,7 @@ import io.crossvenue.core.order.Terms;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /**
@@ -53,7 +54,12 @@ public record LastWord(Timing timing, long nowMicros) {
     }
 
     public void checkAmendment(Order order) {
-        refuseIfOvertaken(compare(order.amendedAt()), "amendment of this order");
+        // A repeated batch has a new date, so only its ids show that a later part of it is already saved.
+        Set<String> later = Set.copyOf(timing.laterAmendIds());
+        boolean followed = !later.isEmpty()
+                && (later.stream().anyMatch(order.trimmed()::hasSpent)
+                        || order.amendments().stream().anyMatch(saved -> later.contains(saved.id())));
+        refuseIfOvertaken(followed ? Saved.SURELY_LATER : compare(order.amendedAt()), "amendment of this order");
         checkAge();
     }
 

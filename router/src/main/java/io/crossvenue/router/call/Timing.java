@@ -4,6 +4,7 @@ import io.crossvenue.core.ChangeDate;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.session.SessionEpoch;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param seenRevision of the desk, which the caller was looking at; 0 if they did not say
  * @param epoch of the FIX session that makes the call; else null
  * @param mayRepeat its client did not just make the id, so the same submit may have been sent before, with an earlier date
+ * @param laterAmendIds of the same order's amendments that follow this one in its batch
  */
 public record Timing(
         ChangeDate date,
@@ -21,9 +23,10 @@ public record Timing(
         boolean fixed,
         int seenRevision,
         @Nullable SessionEpoch epoch,
-        boolean mayRepeat) {
+        boolean mayRepeat,
+        List<String> laterAmendIds) {
     /** For a call that changes nothing, or that a router makes for itself. */
-    public static final Timing NONE = new Timing(ChangeDate.NONE, 0, false, 0, null, false);
+    public static final Timing NONE = new Timing(ChangeDate.NONE, 0, false, 0, null, false, List.of());
 
     /** Under the 4 s for which a front waits, so that nothing is begun after its caller has been told of a timeout. */
     public static final long AGE_MAX_MICROS = 3_000_000;
@@ -40,7 +43,7 @@ public record Timing(
      */
     public static Timing arrived(long earliestMicros, long latestMicros, long source, long place) {
         ChangeDate date = new ChangeDate(earliestMicros, latestMicros, source, place * PARTS_MAX);
-        return new Timing(date, earliestMicros + AGE_MAX_MICROS, false, 0, null, false);
+        return new Timing(date, earliestMicros + AGE_MAX_MICROS, false, 0, null, false, List.of());
     }
 
     /** For a request that says when its user decided. That can only make it older. All its repeats share a source. */
@@ -51,7 +54,8 @@ public record Timing(
                 micros <= date.earliestMicros(),
                 seenRevision,
                 epoch,
-                mayRepeat);
+                mayRepeat,
+                laterAmendIds);
     }
 
     /** The caller still wanted the change at this time or later. It is past the date's start if sending the request took long. */
@@ -70,24 +74,28 @@ public record Timing(
     }
 
     private Timing with(ChangeDate other) {
-        return new Timing(other, lapsesMicros, fixed, seenRevision, epoch, mayRepeat);
+        return new Timing(other, lapsesMicros, fixed, seenRevision, epoch, mayRepeat, laterAmendIds);
     }
 
     public Timing in(SessionEpoch sessionEpoch) {
-        return new Timing(date, lapsesMicros, fixed, seenRevision, sessionEpoch, mayRepeat);
+        return new Timing(date, lapsesMicros, fixed, seenRevision, sessionEpoch, mayRepeat, laterAmendIds);
     }
 
     /** For a change whose every attempt has this date. It lapses when it would have. */
     public Timing dated(ChangeDate decided) {
-        return new Timing(decided, lapsesMicros, true, seenRevision, epoch, mayRepeat);
+        return new Timing(decided, lapsesMicros, true, seenRevision, epoch, mayRepeat, laterAmendIds);
     }
 
     public Timing seeing(int revision) {
-        return new Timing(date, lapsesMicros, fixed, revision, epoch, mayRepeat);
+        return new Timing(date, lapsesMicros, fixed, revision, epoch, mayRepeat, laterAmendIds);
     }
 
     public Timing perhapsRepeated() {
-        return new Timing(date, lapsesMicros, fixed, seenRevision, epoch, true);
+        return new Timing(date, lapsesMicros, fixed, seenRevision, epoch, true, laterAmendIds);
+    }
+
+    public Timing followedBy(List<String> amendIds) {
+        return new Timing(date, lapsesMicros, fixed, seenRevision, epoch, mayRepeat, amendIds);
     }
 
     /** For one of a request's changes, which follow each other in the order of their indexes. */
@@ -97,12 +105,12 @@ public record Timing(
 
     /** For the rest of a job that was begun in time. */
     public Timing ageless() {
-        return new Timing(date, 0, fixed, seenRevision, epoch, mayRepeat);
+        return new Timing(date, 0, fixed, seenRevision, epoch, mayRepeat, laterAmendIds);
     }
 
     /** For a change that may rightly wait, and that is repeated with this date until a leader answers. */
     public Timing forGood() {
-        return new Timing(date, 0, true, seenRevision, epoch, mayRepeat);
+        return new Timing(date, 0, true, seenRevision, epoch, mayRepeat, laterAmendIds);
     }
 
     public void requireInTime(long nowMicros) {
