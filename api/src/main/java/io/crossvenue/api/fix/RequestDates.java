@@ -78,7 +78,7 @@ final class RequestDates {
         /** An order waits for no reading of the clock, since it can be refused in doubt. The next ones gain from that reading. */
         @SuppressWarnings("FutureReturnValueIgnored")
         ChangeDate ofOrder() {
-            if (!copy && clock.staysBehind(arrived.latestMicros())) {
+            if (isVague(stated) || (!copy && clock.staysBehind(arrived.latestMicros()))) {
                 probe.aheadMicros();
             }
             boolean prompt = !copy && arrived.earliestMicros() - stated.earliestMicros() <= LATE_MICROS;
@@ -101,7 +101,7 @@ final class RequestDates {
         @SuppressWarnings("FutureReturnValueIgnored")
         CompletableFuture<ChangeDate> narrowed() {
             ChangeDate widest = widest();
-            if (widest.latestMicros() - widest.earliestMicros() <= LATE_MICROS + 2 * clock.tickMicros()) {
+            if (!isVague(widest)) {
                 return CompletableFuture.completedFuture(widest);
             } else if (!copy && clock.staysBehind(arrived.latestMicros())) {
                 probe.aheadMicros();
@@ -120,6 +120,10 @@ final class RequestDates {
             boolean setBack = earliestMicros > stated.latestMicros();
             return span(setBack ? 0 : Math.min(earliestMicros, latestMicros), latestMicros)
                     .noEarlierThan(stated.earliestMicros());
+        }
+
+        private boolean isVague(ChangeDate date) {
+            return date.latestMicros() - date.earliestMicros() > LATE_MICROS + 2 * clock.tickMicros();
         }
 
         private boolean seemsOld() {

@@ -5,10 +5,12 @@ import io.crossvenue.core.Refusal;
 import io.crossvenue.platform.Address;
 import io.crossvenue.platform.Host;
 import io.crossvenue.platform.Loop;
+import io.crossvenue.router.front.Front;
 import io.crossvenue.virtual.VirtualHost;
 import io.crossvenue.virtual.World;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Function;
 
 /** An acceptor on virtual time. */
 final class Bench {
@@ -19,17 +21,24 @@ final class Bench {
     final World world = new World(1);
     final VirtualHost router;
     final LedgerFront cluster;
+    final Front front;
     final FixAcceptor acceptor;
 
     private final VirtualHost traders = world.machine("traders").start();
     private final Loop tradersLoop = traders.newLoop("traders");
 
     Bench() {
+        this(cluster -> cluster);
+    }
+
+    /** The sessions call the front that this puts around the cluster. */
+    Bench(Function<LedgerFront, Front> around) {
         router = world.machine("router").start();
         Loop loop = router.newLoop("api");
         cluster = new LedgerFront(loop);
-        acceptor = FixAcceptor.start(
-                router, List.of(new ApiThread(loop, cluster, router.newRandom())), ADDRESS, null, 100);
+        front = around.apply(cluster);
+        acceptor =
+                FixAcceptor.start(router, List.of(new ApiThread(loop, front, router.newRandom())), ADDRESS, null, 100);
     }
 
     RawTrader connect(String name) {

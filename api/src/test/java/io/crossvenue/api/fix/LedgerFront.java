@@ -99,7 +99,7 @@ final class LedgerFront extends UnreliableFront {
 
     boolean amendmentsTooFast;
     boolean amendmentsOverLimit;
-    final Ledger ledger = new Ledger(new OrderIds("K", 0), this::publish);
+    final Ledger ledger;
     private final List<Follower> followers = new ArrayList<>();
     private final List<Runnable> deskListeners = new ArrayList<>();
     private int executions;
@@ -107,7 +107,12 @@ final class LedgerFront extends UnreliableFront {
     private record Follower(String trader, StreamListener listener) {}
 
     LedgerFront(Loop loop) {
+        this(loop, 0);
+    }
+
+    LedgerFront(Loop loop, int shard) {
         super(loop);
+        ledger = new Ledger(new OrderIds("K", shard), this::publish);
         apply(new ShardCommand.AdoptRules(LedgerRules.CURRENT));
         FeeSchedule free = new FeeSchedule(FeeRates.FREE, FeeRates.FREE, 1, Rounding.UP);
         revise(new DeskChange.Together(List.of(
@@ -147,7 +152,7 @@ final class LedgerFront extends UnreliableFront {
 
     /** An order of Alice's that came by another way. */
     void enter(String clientOrderId, Terms terms) {
-        apply(untagged(new OrderKey("alice", "RAIN", clientOrderId), terms));
+        apply(untagged(new OrderKey("alice", "RAIN", clientOrderId), terms, 0));
     }
 
     /** The first submit with this id reaches the leader now. */
@@ -191,8 +196,8 @@ final class LedgerFront extends UnreliableFront {
     }
 
     /** Its order gets an id that is short enough to write out, such as K001. */
-    private static Command untagged(OrderKey key, Terms terms) {
-        return new Command.Submit(key, terms, CHECKED, Arrival.UNSEEN, true, false, 0);
+    private static Command untagged(OrderKey key, Terms terms, long decidedMicros) {
+        return new Command.Submit(key, terms, CHECKED, Arrival.UNSEEN, true, false, decidedMicros);
     }
 
     private void publish(Order order) {
@@ -267,7 +272,7 @@ final class LedgerFront extends UnreliableFront {
                 LastWord lastWord = new LastWord(timing.ageless(), clockMicros());
                 lastWord.checkSubmit(ledger.cancels().cancelAlls(), key, terms);
                 lastWord.checkName(ledger.cancels().ruledOut(), key);
-                apply(untagged(key, terms));
+                apply(untagged(key, terms, lastWord.date().earliestMicros()));
             }
             Order order = withName(key);
             if (!order.submitted().sameAs(terms) || !order.key().equals(key)) {

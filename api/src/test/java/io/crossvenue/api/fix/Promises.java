@@ -31,6 +31,8 @@ final class Promises {
         final String order;
 
         final String fields;
+        String engine;
+        long sentMicros;
         int firstPlace;
         int lastPlace;
         boolean copied;

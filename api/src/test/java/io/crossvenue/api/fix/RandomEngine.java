@@ -3,6 +3,7 @@ package io.crossvenue.api.fix;
 import static io.crossvenue.api.fix.Bench.BUY_100;
 
 import io.crossvenue.api.fix.Promises.Request;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,10 @@ final class RandomEngine {
     private final String symbol;
     private final Promises promises;
     private final long tickMillis;
+
+    /** Null unless it is a bot: one with a steady clock, that also cancels all, asks about other engines' orders and takes leases. */
+    private final TradersPromises trader;
+
     private final List<Request> requests = new ArrayList<>();
     /** What a ResendRequest can ask for, by MsgSeqNum. */
     private final NavigableMap<Long, Stored> store = new TreeMap<>();
@@ -28,6 +33,7 @@ final class RandomEngine {
 
     private RawTrader line;
     private long nextIn = 1;
+    private int leftOpen;
     private String cursor = "";
     private boolean reading;
     private boolean loggedOn;
@@ -42,12 +48,23 @@ final class RandomEngine {
     }
 
     RandomEngine(Bench bench, SplittableRandom random, String compId, String symbol) {
+        this(bench, random, compId, symbol, bench.cluster, null);
+    }
+
+    RandomEngine(
+            Bench bench,
+            SplittableRandom random,
+            String compId,
+            String symbol,
+            LedgerFront shard,
+            TradersPromises trader) {
+        this.trader = trader;
         this.bench = bench;
         this.random = random;
         this.compId = compId;
         this.symbol = symbol;
-        promises = new Promises(bench.cluster, symbol);
-        tickMillis = TICKS_MILLIS[random.nextInt(TICKS_MILLIS.length)];
+        promises = new Promises(shard, symbol);
+        tickMillis = trader != null ? 1 : TICKS_MILLIS[random.nextInt(TICKS_MILLIS.length)];
         logOn(random.nextBoolean() ? Recovery.RESET : Recovery.REPLAY, false);
     }
 
@@ -58,6 +75,9 @@ final class RandomEngine {
     void step() {
         int choice = random.nextInt(100);
         if (line.closed || choice < (reading && loggedOn ? 3 : 20)) {
+            if (trader != null && random.nextInt(3) == 0) {
+                bench.router.pauseFor(Duration.ofMillis(random.nextInt(1_500)));
+            }
             logOn(Recovery.values()[Math.max(0, random.nextInt(5) - 2)], random.nextInt(4) > 0);
         } else if (choice < 7) {
             reading = false;
@@ -67,8 +87,10 @@ final class RandomEngine {
             }
         } else if (choice < 10 && !abandoned.isEmpty()) {
             abandoned.remove(random.nextInt(abandoned.size())).letThrough();
-        } else if (choice < 12) {
+        } else if (choice < 12 && trader == null) {
             line.clockOffsetSec = random.nextInt(-3, 4);
+        } else if (loggedOn && trader != null && choice < 25) {
+            send(nextOfABot(), "");
         } else if (loggedOn) {
             send(nextRequest(), "");
         }
@@ -80,6 +102,11 @@ final class RandomEngine {
         abandoned.forEach(RawTrader::letThrough);
     }
 
+    /** For the message of a failure. */
+    Map<Integer, String> lastHeard() {
+        return line.all.isEmpty() ? Map.of() : line.all.get(line.all.size() - 1);
+    }
+
     List<Request> unanswered() {
         return requests.stream().filter(request -> !request.answered).toList();
     }
@@ -88,7 +115,7 @@ final class RandomEngine {
         String id = compId + "-" + requests.size();
         int choice = random.nextInt(100);
         List<Request> named = requests.stream()
-                .filter(each -> !each.type.equals("H") && !each.probes)
+                .filter(each -> !each.type.equals("H") && !each.type.equals("q") && !each.probes)
                 .toList();
         if (named.isEmpty() || choice < 20) {
             return order(id);
@@ -107,8 +134,24 @@ final class RandomEngine {
         return about(choice < 65 ? "G" : choice < 80 ? "F" : "H", id, earlier.id, earlier.order);
     }
 
+    private Request nextOfABot() {
+        String id = compId + "-" + requests.size();
+        List<Request> others = trader.orders.stream()
+                .filter(order -> !order.engine.equals(compId) && order.fields.contains(symbol))
+                .toList();
+        if (others.isEmpty() || random.nextBoolean()) {
+            return new Request("q", id, id, id, "11=" + id + "|" + transactTime() + "530=7");
+        }
+        String name = others.get(others.size() - 1).id;
+        return about("H", id, name, name);
+    }
+
+    private String transactTime() {
+        return trader == null ? "" : "60=" + line.time(line.clockOffsetSec) + "|";
+    }
+
     private Request order(String id) {
-        return new Request("D", id, id, id, "11=" + id + "|" + terms(100));
+        return new Request("D", id, id, id, "11=" + id + "|" + transactTime() + terms(100));
     }
 
     private Request about(String type, String id, String name, String order) {
@@ -137,6 +180,10 @@ final class RandomEngine {
     private void send(Request request, String flags) {
         if (flags.isEmpty()) {
             requests.add(request);
+            request.engine = compId;
+            if (trader != null) {
+                trader.firstSent(request);
+            }
         }
         promises.sent(request);
         store.put(line.nextOut, new Stored(request, line.time(line.clockOffsetSec), flags + request.fields));
@@ -149,7 +196,8 @@ final class RandomEngine {
             old.listener = message -> {};
             old.answersTestRequests = false;
             abandoned.add(old);
-            if (random.nextBoolean()) {
+            // Three bots that left more open could use up their trader's sessions.
+            if (random.nextBoolean() || (trader != null && ++leftOpen > 4)) {
                 old.hangUp();
             }
         }
@@ -171,6 +219,9 @@ final class RandomEngine {
         resendsOnLogon = resends && !extra.isEmpty();
         reading = true;
         loggedOn = false;
+        if (trader != null) {
+            extra += random.nextInt(3) == 0 ? "20101=90000|" : "";
+        }
         line.queue("A", "98=0|108=30|" + extra + "553=alice|554=alice-key");
     }
 
@@ -207,6 +258,9 @@ final class RandomEngine {
         if (request != null) {
             boolean first = !request.answered;
             promises.heard(request, message);
+            if (trader != null) {
+                trader.heard(request, message);
+            }
             if (request.probes && first && Promises.rulesOut(message)) {
                 send(order(request.name), "");
             }

@@ -2,10 +2,13 @@ package io.crossvenue.api.fix;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossvenue.core.cancel.Lease;
+import io.crossvenue.core.ledger.CancelCommand;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -38,20 +41,61 @@ class RandomEnginesTest {
             cluster.sessionsDown = random.nextInt(100) < (cluster.sessionsDown ? 80 : 1);
             cluster.amendmentsTooFast = random.nextInt(100) < (cluster.amendmentsTooFast ? 70 : 2);
             cluster.amendmentsOverLimit = limits.nextInt(8) == 0;
-            bench.world.runFor(Duration.ofMillis(random.nextInt(3) > 0 ? random.nextInt(3) : random.nextInt(300)));
+            pauseALittle(bench, random);
         }
 
         cluster.faults = null;
         cluster.sessionsDown = false;
         cluster.amendmentsTooFast = false;
         cluster.amendmentsOverLimit = false;
+        recoverAndCheck(bench, engines, seed);
+    }
+
+    /** A main engine and its backup trade on one shard, and a third on the other. Their router stalls, often over a Logon. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void andSoDoThoseThatSpeakForAllOfATradersEnginesAndShards(long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        Bench bench = new Bench(TwoShardFront::new);
+        TwoShardFront cluster = (TwoShardFront) bench.front;
+        TradersPromises trader = new TradersPromises(cluster);
+        List<RandomEngine> engines = Stream.of("main", "backup", "third")
+                .map(name -> {
+                    String symbol = name.equals("third") ? "RAIN" : "SNOW";
+                    return new RandomEngine(bench, random.split(), name, symbol, cluster.of(symbol), trader);
+                })
+                .toList();
+        cluster.shards.forEach(shard -> shard.faults = random.split());
+
+        for (int step = 0; step < STEPS; step++) {
+            engines.get(random.nextInt(engines.size())).step();
+            if (random.nextInt(30) == 0) {
+                bench.router.pauseFor(Duration.ofMillis(random.nextInt(1_500)));
+            } else if (random.nextInt(50) == 0) {
+                cluster.of("SNOW").apply(new CancelCommand.LapseLease(new Lease.Id("alice", "main")));
+            }
+            pauseALittle(bench, random);
+        }
+        cluster.shards.forEach(shard -> shard.faults = null);
+        recoverAndCheck(bench, engines, seed);
+
+        assertThat(trader.broken()).as("seed %d", seed).isEmpty();
+    }
+
+    private static void pauseALittle(Bench bench, SplittableRandom random) {
+        bench.world.runFor(Duration.ofMillis(random.nextInt(3) > 0 ? random.nextInt(3) : random.nextInt(300)));
+    }
+
+    private static void recoverAndCheck(Bench bench, List<RandomEngine> engines, long seed) {
         bench.pass(5); // A port that has failed a Logon stays shut for a while.
         engines.forEach(RandomEngine::recover);
         bench.pass(10);
 
         for (RandomEngine engine : engines) {
             assertThat(engine.promises().broken()).as("seed %d", seed).isEmpty();
-            assertThat(engine.unanswered()).as("seed %d, unanswered", seed).isEmpty();
+            assertThat(engine.unanswered())
+                    .as("seed %d, unanswered after %s", seed, engine.lastHeard())
+                    .isEmpty();
         }
         assertThat(bench.count(FixEvent.SESSION_FAILED)).isZero();
     }
