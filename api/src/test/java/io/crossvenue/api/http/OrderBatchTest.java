@@ -3,6 +3,8 @@ package io.crossvenue.api.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.crossvenue.router.call.Timing;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -24,6 +26,18 @@ class OrderBatchTest {
         assertThat(answer.valueStream().map(list -> list.get(0).path("status").asInt()))
                 .containsExactly(202, 503, 201);
         assertThat(answer.at("/cancel/0/order/orderId").asText()).isEqualTo("K1");
+    }
+
+    @Test
+    void anAmendmentCarriesTheIdsOfItsOrdersLaterOnes() {
+        String batch =
+                "{'amend': [{'orderId': 'K1', 'amendId': 'a', 'size': 5}, {'orderId': 'K2', 'amendId': 'b', 'size': 5}, {'orderId': 'K1', 'amendId': 'c', 'size': 6}]}";
+
+        server.call("POST", "/v1/batch", ScriptedFront.ALICE, batch.replace('\'', '"'));
+
+        assertThat(server.front.timings)
+                .extracting(Timing::laterAmendIds)
+                .containsExactly(List.of("c"), List.of(), List.of());
     }
 
     @Test

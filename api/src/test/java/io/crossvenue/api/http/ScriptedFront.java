@@ -359,6 +359,7 @@ final class ScriptedFront implements Front {
 
     @Override
     public CompletableFuture<Accepted> amend(Trader viewer, OrderRef order, Amendment amendment, Timing timing) {
+        timings.add(timing);
         return refuse(Refusal.Kind.UNAVAILABLE);
     }
 
