@@ -88,7 +88,7 @@ final class ClientConnection implements SessionApplication {
     @Override
     @SuppressWarnings("FutureReturnValueIgnored")
     public void logon(Logon logon) {
-        String hash = Keys.hash(logon.key());
+        String hash = Keys.hashOfPresented(logon.key());
         Trader known = front.desk().traderWithKeyHash(hash);
         if (known == null && !front.ready()) {
             connections.logonFailedForTheCluster();

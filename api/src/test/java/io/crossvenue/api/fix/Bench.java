@@ -60,7 +60,7 @@ final class Bench {
         RawTrader trader = connect(senderCompId);
         String user = senderCompId.equals(name) ? "" : "553=" + name + "|";
         String resume = cursor.isEmpty() ? "" : "95=" + cursor.length() + "|96=" + cursor + "|";
-        trader.send("A", "98=0|108=30|" + resume + "141=Y|" + user + "554=" + name + "-key");
+        trader.send("A", "98=0|108=30|" + resume + "141=Y|" + user + "554=" + name + "-key-for-tests");
         return trader;
     }
 

@@ -110,7 +110,7 @@ class BotSessionTest {
         bench.pass(3);
 
         RawTrader engine = bench.connect("alice");
-        engine.send("A", "98=0|108=1|141=Y|554=alice-key|20101=6000");
+        engine.send("A", "98=0|108=1|141=Y|554=alice-key-for-tests|20101=6000");
 
         assertThat(engine.heard(35)).containsExactly("35=5");
         assertThat(cluster.renewals).isOne();
@@ -289,7 +289,7 @@ class BotSessionTest {
 
     private RawTrader logOnWithLease() {
         RawTrader engine = bench.connect("alice");
-        engine.send("A", "98=0|108=1|141=Y|554=alice-key|20101=6000");
+        engine.send("A", "98=0|108=1|141=Y|554=alice-key-for-tests|20101=6000");
         heartbeat(engine, 3);
         return engine;
     }

@@ -100,7 +100,7 @@ class ChangeTest {
     @Test
     void anIdThatLatin1CannotHoldStillNamesItsOrderInASessionThatUsesIt() {
         RawTrader latin = bench.connect("alice");
-        latin.send("A", "98=0|108=30|141=Y|347=ISO-8859-1|554=alice-key");
+        latin.send("A", "98=0|108=30|141=Y|347=ISO-8859-1|554=alice-key-for-tests");
         latin.take();
         for (String id : List.of("甲1", "乙1")) {
             cluster.enter(id, cluster.named("a").submitted());

@@ -13,7 +13,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** An engine that is behind in reading cancels by the name of a refused replacement, and the cancel is never saved. */
 class CrossedRefusalTest extends OneOrderFixture {
-    private static final String LOGON = "98=0|108=30|554=alice-key";
+    private static final String LOGON = "98=0|108=30|554=alice-key-for-tests";
 
     private final List<Sent> sent = new ArrayList<>();
     private int read;

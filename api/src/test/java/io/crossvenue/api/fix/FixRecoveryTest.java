@@ -83,7 +83,7 @@ class FixRecoveryTest {
         }
         RawTrader alice = bench.connect("alice");
         alice.stopReading(true);
-        alice.send("A", "98=0|108=30|95=" + cursor.length() + "|96=" + cursor + "|141=Y|554=alice-key");
+        alice.send("A", "98=0|108=30|95=" + cursor.length() + "|96=" + cursor + "|141=Y|554=alice-key-for-tests");
 
         alice.send("D", "11=fresh|" + BUY_100);
         cluster.fill("open", "alder", 5_000, 5, 0);
@@ -279,7 +279,7 @@ class FixRecoveryTest {
         if (!type.equals("H")) {
             cluster.stream.shut();
         }
-        alice.send("A", "98=0|108=30|95=" + cursor.length() + "|96=" + cursor + "|141=Y|554=alice-key");
+        alice.send("A", "98=0|108=30|95=" + cursor.length() + "|96=" + cursor + "|141=Y|554=alice-key-for-tests");
 
         alice.send(type, fields.replace("K004", cluster.named("long").id()));
         alice.send("D", "11=fresh|" + BUY_100);
@@ -314,7 +314,7 @@ class FixRecoveryTest {
         }
         RawTrader alice = bench.connect("alice");
         alice.stopReading(true);
-        alice.send("A", "98=0|108=30|141=Y|554=alice-key");
+        alice.send("A", "98=0|108=30|141=Y|554=alice-key-for-tests");
         alice.send(type, fields);
 
         alice.send("G", "11=less|41=long|55=RAIN|54=1|38=8010|40=2|44=0.5|59=1");

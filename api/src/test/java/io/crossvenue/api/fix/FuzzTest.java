@@ -41,7 +41,7 @@ class FuzzTest {
             "1 112=x",
             "2 7=1|16=0",
             "4 123=Y|36=9",
-            "A 98=0|108=30|95=1|96=1|141=N|789=1|553=alice|554=alice-key");
+            "A 98=0|108=30|95=1|96=1|141=N|789=1|553=alice|554=alice-key-for-tests");
     private static final List<String> VALUES = List.of(
             "",
             "0",

@@ -125,7 +125,7 @@ final class LedgerFront extends UnreliableFront {
                         .map(name -> new Trader(
                                 name,
                                 name.equals("olga") ? Role.OPERATOR : Role.TRADER,
-                                List.of(Keys.hash(name + "-key")),
+                                List.of(Keys.hash(name + "-key-for-tests")),
                                 Limits.UNSET))
                         .toList()))));
     }

@@ -159,7 +159,7 @@ class MassCancelOrderTest {
             bench.router.pauseFor(Duration.ofSeconds(2));
             engine.answersTestRequests = false;
         }
-        engine.queue("A", "98=0|108=30|141=Y|554=alice-key");
+        engine.queue("A", "98=0|108=30|141=Y|554=alice-key-for-tests");
         bench.pass(2);
         bench.settle();
         assertThat(engine.all).anyMatch(message -> message.get(35).equals("A"));

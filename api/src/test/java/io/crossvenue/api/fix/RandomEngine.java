@@ -222,7 +222,7 @@ final class RandomEngine {
         if (trader != null) {
             extra += random.nextInt(3) == 0 ? "20101=90000|" : "";
         }
-        line.queue("A", "98=0|108=30|" + extra + "553=alice|554=alice-key");
+        line.queue("A", "98=0|108=30|" + extra + "553=alice|554=alice-key-for-tests");
     }
 
     private void heard(Map<Integer, String> message) {

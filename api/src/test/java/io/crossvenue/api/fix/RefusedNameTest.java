@@ -434,7 +434,7 @@ class RefusedNameTest extends OneOrderFixture {
     /** Only an engine that keeps its numbers replays, so only its refusals wait for shard 0. */
     private void keepNumbers() {
         alice = bench.connect("alice");
-        alice.send("A", "98=0|108=30|554=alice-key");
+        alice.send("A", "98=0|108=30|554=alice-key-for-tests");
     }
 
     private void assertServesOnlyItsOwnSession(String name, boolean inALaterSession) {

@@ -69,7 +69,7 @@ class RequestOrderTest extends OneOrderFixture {
     void aReplacementThatWasHeldUpUndoesNoLaterOne(long clockOffsetSec) {
         alice = bench.connect("alice");
         alice.clockOffsetSec = clockOffsetSec;
-        alice.send("A", "98=0|108=30|141=Y|554=alice-key");
+        alice.send("A", "98=0|108=30|141=Y|554=alice-key-for-tests");
         enterAndReplace();
         String held = RawTrader.frame(alice.body("G", replace("g1", "41=g0", 500)));
         bench.pass(1);
@@ -290,7 +290,7 @@ class RequestOrderTest extends OneOrderFixture {
     @ValueSource(booleans = {true, false})
     void aCancelPassesAReplacementThatKeepsBeingRetried(boolean overRate) {
         alice = bench.connect("alice");
-        alice.send("A", "98=0|108=30|554=alice-key");
+        alice.send("A", "98=0|108=30|554=alice-key-for-tests");
         enterAndReplace();
         cluster.amendmentsTooFast = overRate;
         cluster.sessionsDown = !overRate;
@@ -321,7 +321,7 @@ class RequestOrderTest extends OneOrderFixture {
     @Test
     void aLogonsNumberIsNoProofThatAReportWasRead() {
         alice = bench.connect("alice");
-        alice.send("A", "98=0|108=30|554=alice-key");
+        alice.send("A", "98=0|108=30|554=alice-key-for-tests");
         alice.send("D", "11=a|" + BUY_100);
         bench.pass(5);
         alice.answersTestRequests = false;
@@ -332,7 +332,7 @@ class RequestOrderTest extends OneOrderFixture {
         long next = alice.nextOut;
         alice = bench.connect("alice");
         alice.nextOut = next;
-        alice.send("A", "98=0|108=30|554=alice-key");
+        alice.send("A", "98=0|108=30|554=alice-key-for-tests");
         alice.send("2", "7=" + (fill + 1) + "|16=0");
 
         assertThat(alice.heard(97, 150)).contains("97=Y 150=F");
@@ -383,7 +383,7 @@ class RequestOrderTest extends OneOrderFixture {
     void aReplayReachesOnlyAnOrderThatCameBeforeIt(String type, long clockOffsetSec, long orderLaterMillis) {
         alice = bench.connect("alice");
         alice.clockOffsetSec = clockOffsetSec;
-        alice.send("A", "98=0|108=30|554=alice-key");
+        alice.send("A", "98=0|108=30|554=alice-key-for-tests");
         alice.send("D", "11=first|" + BUY_100);
         bench.pass(5);
         alice.hangUp();
@@ -479,7 +479,7 @@ class RequestOrderTest extends OneOrderFixture {
     @Test
     void aReplayedCancelTakesEffectIfItsFirstCopyWasToldToComeAgain() {
         alice = bench.connect("alice");
-        alice.send("A", "98=0|108=30|554=alice-key");
+        alice.send("A", "98=0|108=30|554=alice-key-for-tests");
         enterAndReplace();
         bench.pass(5);
         alice.answersTestRequests = false;
@@ -501,7 +501,7 @@ class RequestOrderTest extends OneOrderFixture {
     void aSessionThatFillsUpWhileShard0IsDownGoesOnOnTheOthersUntilItCanBeReplaced(
             String type, boolean majorityLinked) {
         alice = bench.connect("alice");
-        alice.send("A", "98=0|108=30|554=alice-key");
+        alice.send("A", "98=0|108=30|554=alice-key-for-tests");
         enterAndReplace();
         alice.send("D", "11=snow|" + BUY_100.replace("RAIN", "SNOW"));
         cluster.secondShard = "SNOW";
@@ -553,7 +553,7 @@ class RequestOrderTest extends OneOrderFixture {
         alice = bench.connect("alice");
         alice.nextOut = before.nextOut;
         alice.clockOffsetSec = before.clockOffsetSec;
-        alice.send("A", "98=0|108=30|554=alice-key");
+        alice.send("A", "98=0|108=30|554=alice-key-for-tests");
         bench.pass(2);
     }
 

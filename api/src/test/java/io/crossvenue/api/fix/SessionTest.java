@@ -4,7 +4,11 @@ import static io.crossvenue.api.fix.Bench.BUY_100;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.api.CutOff;
+import io.crossvenue.config.Keys;
 import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.Limits;
+import io.crossvenue.core.desk.Role;
+import io.crossvenue.core.desk.Trader;
 import io.crossvenue.core.ledger.SessionCommand;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
@@ -21,16 +25,16 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SessionTest {
-    private static final String LOGON = "98=0|108=30|554=alice-key";
+    private static final String LOGON = "98=0|108=30|554=alice-key-for-tests";
     private static final Terms ONE = new Terms(Side.BUY, Outcome.YES, 1_00, 5_000, TimeInForce.GTC, 0);
 
     private final Bench bench = new Bench();
 
     @ParameterizedTest
     @CsvSource({
-        "554=alice-key, 554=guess, is not a key of the trader",
-        "554=alice-key, 554=bob-key, is not a key of the trader",
-        "554=alice-key, 553=alice, Password(554) must be",
+        "554=alice-key-for-tests, 554=guess, is not a key of the trader",
+        "554=alice-key-for-tests, 554=bob-key-for-tests, is not a key of the trader",
+        "554=alice-key-for-tests, 553=alice, Password(554) must be",
         "108=30, 108=0, tag 108 must be from 1 to 120",
         "98=0, 98=1, EncryptMethod(98) must be 0",
         "98=0, 98=0|95=1|96=?, cursor is not one"
@@ -45,7 +49,7 @@ class SessionTest {
                 .asString()
                 .startsWith("35=5")
                 .contains(cause)
-                .doesNotContain("-key");
+                .doesNotContain("-key-for-tests");
         assertThat(alice.closed).isTrue();
         assertThat(bench.cluster.all()).isEmpty();
     }
@@ -242,6 +246,18 @@ class SessionTest {
             spent += message.get(35).equals("1") ? 1 : 0;
             assertThat(Long.parseLong(message.get(34)) + 1).isLessThan((spent + 1) * 100);
         }
+    }
+
+    @Test
+    void aKeyThatIsTooShortLogsNobodyOn() {
+        String key = "k".repeat(15);
+        bench.cluster.revise(new DeskChange.PutTraders(
+                List.of(new Trader("carol", Role.TRADER, List.of(Keys.hash(key)), Limits.UNSET))));
+        RawTrader carol = bench.connect("carol");
+
+        carol.send("A", "98=0|108=30|141=Y|554=" + key);
+
+        assertThat(carol.heard(35, 58)).singleElement().asString().startsWith("35=5 58=Password(554) is not a key");
     }
 
     @Test

@@ -32,7 +32,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A trader who keeps its sequence numbers from one connection to the next, and knows nothing of cursors. */
 class StockEngineTest {
-    private static final String LOGON = "98=0|108=30|554=alice-key";
+    private static final String LOGON = "98=0|108=30|554=alice-key-for-tests";
 
     private final Bench bench = new Bench();
     private final LedgerFront cluster = bench.cluster;

@@ -14,7 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What an engine is told of a ClOrdID that no order has, and what may follow. No clock decides any of it. */
 class UnknownNameTest extends OneOrderFixture {
-    private static final String LOGON = "98=0|108=30|554=alice-key";
+    private static final String LOGON = "98=0|108=30|554=alice-key-for-tests";
 
     @ParameterizedTest
     @CsvSource({"H, 100, 0", "F, 100, 0", "G, 100, 0", "H, 60000, 0", "F, 60000, 0", "H, 1, -5", "F, 1, -5"})
@@ -227,7 +227,7 @@ class UnknownNameTest extends OneOrderFixture {
         String sent = alice.time(0);
         long number = alice.nextOut;
         alice.nextOut++;
-        logOnAgain("98=0|108=30|95=" + alice.cursor.length() + "|96=" + alice.cursor + "|554=alice-key");
+        logOnAgain("98=0|108=30|95=" + alice.cursor.length() + "|96=" + alice.cursor + "|554=alice-key-for-tests");
         ask("H", "a");
         assertThat(alice.heard(39)).containsExactly("39=8");
         alice.hangUp();
@@ -245,7 +245,7 @@ class UnknownNameTest extends OneOrderFixture {
         alice.answersTestRequests = false;
         String sent = alice.time(0);
         long number = alice.nextOut++;
-        logOnAgain("98=0|108=30|95=" + alice.cursor.length() + "|96=" + alice.cursor + "|554=alice-key");
+        logOnAgain("98=0|108=30|95=" + alice.cursor.length() + "|96=" + alice.cursor + "|554=alice-key-for-tests");
         alice.tickMillis = 60_000;
         ask("H", "a");
         alice.send("D", "11=a|" + BUY_100);
