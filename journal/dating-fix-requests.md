@@ -17,6 +17,9 @@ Orders and mass cancels were dated by their arrival, narrowed by the engine's cl
 
 The leader applies the last rule to HTTP too. A lease's renewal still goes by arrival alone, since it is compared with no other sender's request.
 
+An order keeps only the start of its span. So one whose date is vague can be ended by a held-up cancel that in truth came first, just as it would have been refused had that cancel been saved before it.
+`RandomEnginesTest` showed this in 40 of 1,505 seeds while it judged by true times, and in none once it counted from the order's span.
+
 ## Options that lost
 
 | Option | Why not |
