@@ -96,6 +96,8 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [Kills and revocations without shard 0](stops-without-shard-0.md)
 - [What caps a child: the position, and the venue's cash](closing-and-cash.md)
 - [Positions are kept in the ledger](positions-in-the-ledger.md)
+- [Undoing a booking in a moving average](undoing-a-booking.md)
+- [Answering a span whole and for good](whole-spans.md)
 
 ## HTTP, FIX, the command line and the console
 
