@@ -12,12 +12,11 @@ import io.crossvenue.core.position.Valuation;
 final class MarkPrice {
     private MarkPrice() {}
 
-    /** A halted venue's prices are frozen, and a crossed listing's may be the other outcome's, so neither counts. */
     static long micros(Liquidity liquidity, String contract, OwnSizes own) {
         int bid = 0;
         int ask = Dollars.ONE;
         for (Book book : liquidity.books(contract)) {
-            if (!book.feed().halted() && !liquidity.crossed.awaitsOperator(book)) {
+            if (liquidity.isMarket(book)) {
                 bid = best(book, Side.BUY, own, bid);
                 ask = best(book, Side.SELL, own, ask);
             }

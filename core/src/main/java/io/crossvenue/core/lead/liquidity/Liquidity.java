@@ -144,6 +144,11 @@ public final class Liquidity {
         return unseen ? best : Long.MAX_VALUE;
     }
 
+    /** Whether its prices are the market's: none of a halt, a kill switch, a quarantine or a doubted listing keeps them out of reach. */
+    public boolean isMarket(Book book) {
+        return !book.feed().halted() && proposals.ledger().mayRouteTo(book.venue()) && !crossed.awaitsOperator(book);
+    }
+
     /** Whether neither the desk nor the venue has stopped trading there. */
     public boolean mayTrade(Book book) {
         return mayRouteTo(book) && !book.feed().halted();
