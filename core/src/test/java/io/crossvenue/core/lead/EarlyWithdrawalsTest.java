@@ -19,11 +19,15 @@ import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
 import io.crossvenue.core.venue.Guarantees;
+import io.crossvenue.core.venue.VenueOrder;
 import io.crossvenue.core.venue.VenueReport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a leader or a venue could not cancel promptly at the expiry is withdrawn before it. */
 class EarlyWithdrawalsTest {
@@ -92,6 +96,50 @@ class EarlyWithdrawalsTest {
         runUntil(expiry - SECOND / 50);
 
         assertThat(200 - withdrawn().size()).isBetween(40, 50);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"240, 1, false", "30, 8, false", "2, 120, false", "150, 2, true", "30, 8, true"})
+    void everyChildOfAnEnlargedOrderHasEndedByTheExpiry(int orders, int children, boolean firstOnB) {
+        if (firstOnB) {
+            shard.a.drop();
+            shard.b.logOn();
+        }
+        List<Long> numbers = rest(orders, 3_000, expiry);
+        if (firstOnB) {
+            shard.a.logOn();
+            shard.b.shows(true, 9_000, 10);
+        }
+        for (int child = 2; child <= children; child++) {
+            long size = child * 100_00L;
+            numbers.forEach(number -> shard.amend(number, new Amendment(number + "-" + size, size, 0)));
+            runUntil(shard.time.wallMicros() + 1);
+        }
+        assertThat(shard.a.orders).hasSize(orders * (firstOnB ? children - 1 : children));
+        shard.change(new DeskChange.PutVenues(List.of(new VenueTerms("A", Finality.ORDERED, 100, 40, 0, Fees.FREE))));
+
+        for (int confirmed = 0; shard.time.wallMicros() < expiry; shard.waitMillis(10)) {
+            for (; confirmed < shard.a.cancels.size(); confirmed++) {
+                shard.a.tells(shard.a.cancels.get(confirmed).childId(), ChildState.CANCELLED);
+            }
+            liveOnA()
+                    .filter(child -> child.state() == ChildState.PENDING)
+                    .toList()
+                    .forEach(child -> report(child, ChildState.WORKING));
+        }
+
+        List<String> cancelled =
+                shard.a.cancels.stream().map(VenueOrder::childId).toList();
+        assertThat(liveOnA().filter(child -> !cancelled.contains(child.id())).count())
+                .isZero();
+    }
+
+    private Stream<Child> liveOnA() {
+        return shard.ledger
+                .orders()
+                .open()
+                .flatMap(order -> order.unsettledChildren().stream())
+                .filter(child -> child.venue().equals("A"));
     }
 
     @Test

@@ -26,22 +26,24 @@ final class CancelForecast {
     /** No order that expires later could need withdrawing yet. */
     final long horizonMicros;
 
-    /** Of that many orders, counting on that share of each rate, if withdrawals began at {@code soonMicros}. */
-    CancelForecast(int orders, double leaderPerSec, Map<String, Double> venuesPerSec, double share, long soonMicros) {
+    /** Of that many cancels, counting on that share of each rate, if withdrawals began at {@code soonMicros}. */
+    CancelForecast(int count, double leaderPerSec, Map<String, Double> venuesPerSec, double share, long soonMicros) {
         atLeader = new CancelQueue(share * leaderPerSec, LEADER_GRACE_MICROS, soonMicros);
         venuesPerSec.forEach((venue, perSec) ->
                 atVenues.put(venue, new CancelQueue(share * VENUE_SHARE * perSec, VENUE_BURST_MICROS, soonMicros)));
         horizonMicros = atVenues.values().stream()
-                .mapToLong(cancels -> cancels.horizonMicros(orders))
-                .reduce(atLeader.horizonMicros(orders), Math::max);
+                .mapToLong(cancels -> cancels.horizonMicros(count))
+                .reduce(atLeader.horizonMicros(count), Math::max);
     }
 
     /** Earliest first. */
     void add(Due due) {
-        atLeader.add(due);
-        CancelQueue atVenue = atVenues.get(due.venue());
-        if (atVenue != null) {
-            atVenue.add(due);
+        for (String venue : due.cancels()) {
+            atLeader.add(due);
+            CancelQueue atVenue = atVenues.get(venue);
+            if (atVenue != null) {
+                atVenue.add(due);
+            }
         }
     }
 

@@ -12,7 +12,7 @@ final class CancelQueue {
     private long cancelledAtMicros;
     private @Nullable Crowd worst;
 
-    /** Orders whose cancels would queue behind each other, and how many of them cannot wait until {@code soonMicros}. */
+    /** Orders whose cancels would queue behind each other, and how many of those cancels cannot wait until {@code soonMicros}. */
     record Crowd(Due first, Due last, long surplus) {
         boolean covers(Due due) {
             return due.atMicros() >= first.atMicros() && due.atMicros() <= last.atMicros();
@@ -29,12 +29,12 @@ final class CancelQueue {
         this.soonMicros = soonMicros;
     }
 
-    /** Of this many orders, none that expires after this time could need withdrawing yet. It is 0 if none ever could. */
-    long horizonMicros(int orders) {
-        return orders * gapMicros <= graceMicros ? 0 : soonMicros + orders * gapMicros;
+    /** With this many cancels, no order that expires after this time could need withdrawing yet. It is 0 if none ever could. */
+    long horizonMicros(int cancels) {
+        return cancels * gapMicros <= graceMicros ? 0 : soonMicros + cancels * gapMicros;
     }
 
-    /** Earliest first. */
+    /** Adds one of the order's cancels. Earliest first. */
     void add(Due due) {
         if (first == null || due.atMicros() >= cancelledAtMicros) {
             first = due;

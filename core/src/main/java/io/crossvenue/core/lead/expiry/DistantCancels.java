@@ -9,6 +9,7 @@ import io.crossvenue.core.lead.jobs.Proposals;
 import io.crossvenue.core.lead.liquidity.Liquidity;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Order;
+import java.util.List;
 import java.util.NavigableSet;
 
 /**
@@ -18,7 +19,7 @@ import java.util.NavigableSet;
 final class DistantCancels {
     private static final long LOOK_NS = 25 * Time.MILLIS;
     private static final long LOOK_WHILE_ALL_ARE_NEAR_NS = 250 * Time.MILLIS;
-    private static final Due BEFORE_ALL = new Due(Long.MIN_VALUE, 0, null);
+    private static final Due BEFORE_ALL = new Due(Long.MIN_VALUE, 0, List.of());
 
     private final Proposals proposals;
     private final Liquidity liquidity;

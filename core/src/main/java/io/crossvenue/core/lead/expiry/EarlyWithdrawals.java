@@ -14,12 +14,14 @@ import io.crossvenue.core.order.Order;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.TreeSet;
+import java.util.function.IntSupplier;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -43,15 +45,16 @@ final class EarlyWithdrawals {
     private final Decisions decisions;
     private final ToIntFunction<Order> distance;
     private final NavigableSet<Due> queue;
+    private final IntSupplier cancelsInQueue;
     private final CancelRate rate;
     private final Map<String, AtVenue> venues = new LinkedHashMap<>();
-    /** Each has the venue that it left. */
+    /** Each has the cancels that it would need if it returned. */
     private final NavigableSet<Due> withdrawn = new TreeSet<>();
 
     private @Nullable Due rankedThrough;
     private @Nullable Crowd crowd;
 
-    /** For the leader's sake, from any venue. */
+    /** Children, for the leader's sake, from any venue. */
     private long toWithdraw;
 
     private boolean looking;
@@ -81,7 +84,9 @@ final class EarlyWithdrawals {
             Time time,
             Decisions decisions,
             ToIntFunction<Order> distance,
-            NavigableSet<Due> queue) {
+            NavigableSet<Due> queue,
+            IntSupplier cancelsInQueue) {
+        this.cancelsInQueue = cancelsInQueue;
         this.proposals = proposals;
         this.liquidity = liquidity;
         this.time = time;
@@ -92,17 +97,21 @@ final class EarlyWithdrawals {
     }
 
     void follow(Order order) {
-        Due due = new Due(order.terms().expireAtMicros(), order.number(), null);
-        if (order.hold() != Hold.EXPIRING || order.stop() != null || order.isFinal()) {
-            withdrawn.remove(due);
-        } else if (!withdrawn.contains(due)) {
-            String left = order.children().stream()
-                    .filter(child -> child.intent().resting())
-                    .reduce((earlier, later) -> later)
-                    .map(Child::venue)
-                    .orElse(null);
-            withdrawn.add(new Due(due.atMicros(), due.order(), left));
+        long atMicros = order.terms().expireAtMicros();
+        withdrawn.remove(new Due(atMicros, order.number(), List.of()));
+        if (order.hold() == Hold.EXPIRING && order.stop() == null && !order.isFinal()) {
+            List<String> leaving = Expiries.cancelsOf(order, null);
+            withdrawn.add(new Due(atMicros, order.number(), leaving.isEmpty() ? venuesLeft(order) : leaving));
         }
+    }
+
+    /** Its size returns in one child, or in one for each venue if cash or a position splits it. */
+    private static List<String> venuesLeft(Order order) {
+        return order.children().stream()
+                .filter(child -> child.intent().resting())
+                .map(Child::venue)
+                .distinct()
+                .toList();
     }
 
     /** Looks ahead from now on, for as long as any order needs a cancel or is withdrawn. */
@@ -144,7 +153,9 @@ final class EarlyWithdrawals {
         if (!away.hasNext()) {
             return false;
         }
-        CancelForecast forecast = forecast(queue.size() + withdrawn.size(), RETURN_SHARE, from.atMicros());
+        int cancels = cancelsInQueue.getAsInt()
+                + withdrawn.stream().mapToInt(due -> due.cancels().size()).sum();
+        CancelForecast forecast = forecast(cancels, RETURN_SHARE, from.atMicros());
         Due one = nextOf(resting);
         Due other = nextOf(away);
         while ((one != null || other != null) && forecast.worst() == null) {
@@ -169,27 +180,27 @@ final class EarlyWithdrawals {
     }
 
     private Due returnableAfter() {
-        return new Due(time.wallMicros() + RETURN_FOR_MICROS, Long.MAX_VALUE, null);
+        return new Due(time.wallMicros() + RETURN_FOR_MICROS, Long.MAX_VALUE, List.of());
     }
 
     private static @Nullable Due nextOf(Iterator<Due> dues) {
         return dues.hasNext() ? dues.next() : null;
     }
 
-    private CancelForecast forecast(int orders, double share, long soonMicros) {
+    private CancelForecast forecast(int cancels, double share, long soonMicros) {
         Map<String, Double> venuesPerSec = new LinkedHashMap<>();
         for (VenueTerms venue : proposals.ledger().desk().venues()) {
             venuesPerSec.put(venue.name(), liquidity.gateway(venue.name()).messagesPerSec());
         }
-        return new CancelForecast(orders, rate.measure(), venuesPerSec, share, soonMicros);
+        return new CancelForecast(cancels, rate.measure(), venuesPerSec, share, soonMicros);
     }
 
     /** Finds the most pressing crowd, and how many of it must go before the next look. */
     private void plan() {
         long now = time.wallMicros();
         // Withdrawals end a look ahead of the expiry, so that none is left to compete with it.
-        CancelForecast forecast = forecast(queue.size(), 1, now + 2 * LOOK_MICROS);
-        for (Due due : queue.tailSet(new Due(now, Long.MAX_VALUE, null), false)) {
+        CancelForecast forecast = forecast(cancelsInQueue.getAsInt(), 1, now + 2 * LOOK_MICROS);
+        for (Due due : queue.tailSet(new Due(now, Long.MAX_VALUE, List.of()), false)) {
             if (due.atMicros() > forecast.horizonMicros) {
                 break;
             }
@@ -219,9 +230,10 @@ final class EarlyWithdrawals {
                 : queue.higher(rankedThrough);
         if (unranked != null && unranked.compareTo(crowd.last()) <= 0) {
             rankedThrough = unranked;
-            at(Objects.requireNonNull(unranked.venue()))
-                    .farthest
-                    .add(new Ranked(unranked, distance.applyAsInt(proposals.order(unranked.order()))));
+            Ranked ranked = new Ranked(unranked, distance.applyAsInt(proposals.order(unranked.order())));
+            unranked.cancels().stream()
+                    .distinct()
+                    .forEach(venue -> at(venue).farthest.add(ranked));
             return true;
         }
         AtVenue venue = next();
@@ -249,12 +261,14 @@ final class EarlyWithdrawals {
         if (away < ranked.distance) {
             venue.farthest.add(new Ranked(ranked.due, away));
         } else if (order.hold() != Hold.CHILD_CAP) {
-            toWithdraw--;
-            venue.toWithdraw--;
+            for (String name : Expiries.cancelsOf(order, order.hold())) {
+                toWithdraw--;
+                at(name).toWithdraw--;
+                rate.proposed();
+                decisions.whenCommitted(rate::committed);
+            }
             decisions.endings.attend(order.number());
             proposals.propose(new OrderEdit.MarkHeld(order.number(), Hold.EXPIRING));
-            rate.proposed();
-            decisions.whenCommitted(rate::committed);
         }
     }
 }

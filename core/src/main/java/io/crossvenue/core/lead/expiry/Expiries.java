@@ -9,10 +9,11 @@ import io.crossvenue.core.lead.liquidity.Liquidity;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Hold;
 import io.crossvenue.core.order.Order;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
-import java.util.Objects;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
@@ -41,8 +42,8 @@ public final class Expiries {
     private final Map<Long, Due> byOrder = new HashMap<>();
     private boolean started;
 
-    /** The venue is the one that must be sent a cancel, if any. */
-    record Due(long atMicros, long order, @Nullable String venue) implements Comparable<Due> {
+    /** @param cancels the venue of each child that must be sent a cancel */
+    record Due(long atMicros, long order, List<String> cancels) implements Comparable<Due> {
         @Override
         public int compareTo(Due other) {
             return atMicros == other.atMicros
@@ -60,7 +61,8 @@ public final class Expiries {
                 decisions.endings, () -> time.latestMicros() + VenueExpiry.CANCEL_AHEAD_MICROS, this::cancelNext);
         unhurried = new Timetable(decisions.closings, time::wallMicros, this::closeNext);
         expired = new NearestFirst(proposals, distance);
-        early = new EarlyWithdrawals(proposals, liquidity, time, decisions, distance, toCancel.queue);
+        early = new EarlyWithdrawals(
+                proposals, liquidity, time, decisions, distance, toCancel.queue, () -> toCancel.cancels);
         distant = new DistantCancels(proposals, liquidity, time, decisions.endings, toCancel.queue);
     }
 
@@ -77,32 +79,32 @@ public final class Expiries {
         }
         early.follow(order);
         Due old = byOrder.get(order.number());
-        String venue = venueToCancelAt(order);
+        List<String> cancels = order.stop() == null ? cancelsOf(order, order.hold()) : List.of();
         if (order.isFinal()) {
             remove(order.number());
-        } else if (old == null || (old.atMicros == atMicros && !Objects.equals(old.venue, venue))) {
-            put(new Due(atMicros, order.number(), venue));
+        } else if (old == null || (old.atMicros == atMicros && !old.cancels.equals(cancels))) {
+            put(new Due(atMicros, order.number(), cancels));
         }
     }
 
-    private static @Nullable String venueToCancelAt(Order order) {
-        if (order.stop() == null) {
-            for (Child child : order.unsettledChildren()) {
-                if (child.intent().resting()
-                        && !child.intent().expiresInTime()
-                        && !Hold.withdraws(order.hold(), child.intent())
-                        && !child.state().ended()) {
-                    return child.venue();
-                }
+    /** The venue of each live child that only a cancel will end, and that this hold does not withdraw. */
+    static List<String> cancelsOf(Order order, @Nullable Hold hold) {
+        List<String> venues = new ArrayList<>(1);
+        for (Child child : order.unsettledChildren()) {
+            if (child.intent().resting()
+                    && !child.intent().expiresInTime()
+                    && !Hold.withdraws(hold, child.intent())
+                    && !child.state().ended()) {
+                venues.add(child.venue());
             }
         }
-        return null;
+        return List.copyOf(venues);
     }
 
     private void put(Due due) {
         remove(due.order);
         byOrder.put(due.order, due);
-        timetableOf(due).queue.add(due);
+        timetableOf(due).add(due);
         if (started) {
             wake();
         }
@@ -111,12 +113,12 @@ public final class Expiries {
     private void remove(long order) {
         Due due = byOrder.remove(order);
         if (due != null) {
-            timetableOf(due).queue.remove(due);
+            timetableOf(due).remove(due);
         }
     }
 
     private Timetable timetableOf(Due due) {
-        return due.venue == null ? unhurried : toCancel;
+        return due.cancels.isEmpty() ? unhurried : toCancel;
     }
 
     private void wake() {
@@ -154,7 +156,9 @@ public final class Expiries {
             long now = time.wallMicros();
             long expireAtMicros = proposals.order(order).terms().expireAtMicros();
             put(new Due(
-                    Math.min(now + STEP_MICROS, expireAtMicros > now ? expireAtMicros : Long.MAX_VALUE), order, null));
+                    Math.min(now + STEP_MICROS, expireAtMicros > now ? expireAtMicros : Long.MAX_VALUE),
+                    order,
+                    List.of()));
             jobs.attend(order);
             for (Child child : proposals.order(order).unsettledChildren()) {
                 liquidity.gateway(child).collectExpiry(child.id());
@@ -175,11 +179,22 @@ public final class Expiries {
         private long alarmMicros = Long.MAX_VALUE;
         private long alarmNs;
         boolean working;
+        /** Of all the orders in the queue. */
+        int cancels;
 
         Timetable(PacedJobs jobs, LongSupplier clock, BooleanSupplier step) {
             this.clock = clock;
             this.jobs = jobs;
             this.step = step;
+        }
+
+        void add(Due due) {
+            queue.add(due);
+            cancels += due.cancels.size();
+        }
+
+        void remove(Due due) {
+            cancels -= queue.remove(due) ? due.cancels.size() : 0;
         }
 
         boolean hasDue() {
@@ -188,7 +203,11 @@ public final class Expiries {
 
         @Nullable
         Due takeDue() {
-            return hasDue() ? queue.pollFirst() : null;
+            Due first = hasDue() ? queue.first() : null;
+            if (first != null) {
+                remove(first);
+            }
+            return first;
         }
 
         void wake() {
