@@ -318,7 +318,10 @@ public final class Leader {
     private void send(Order order) {
         Child child = order.children().get(order.children().size() - 1);
         Order latest = ahead().orders().byNumber(order.number());
-        if (latest != null && (Stop.revokes(latest.stop()) || ahead().kills().by(latest) != null)) {
+        if (latest != null
+                && (Stop.revokes(latest.stop())
+                        || ahead().kills().by(latest) != null
+                        || routing.contractClosed(latest))) {
             gateway(child.venue()).cancel(child.id());
         }
         routing.effects.sent(order, child);

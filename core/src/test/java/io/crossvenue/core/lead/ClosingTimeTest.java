@@ -7,12 +7,16 @@ import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.Payout;
+import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
+import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.TimeInForce;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ClosingTimeTest {
     private final TestShard shard = new TestShard(Finality.ORDERED);
@@ -71,6 +75,26 @@ class ClosingTimeTest {
         shard.change(new DeskChange.WithdrawResults("C"));
 
         assertThat(shard.order(shard.buy(TimeInForce.GTC)).stop()).isNull();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"IOC, true", "IOC, false", "GTC, true", "GTC, false"})
+    void aChildWhoseCommitOutlastsTheContractIsNeverSent(TimeInForce timeInForce, boolean byResult) {
+        shard.b.asks(6_000, 100);
+        closeIn(byResult ? 60_000 : 200);
+        shard.logStalled = true;
+        long late = shard.submit(TestOrders.terms(Side.BUY, 100, 6_000, timeInForce));
+        if (byResult) {
+            shard.market.feed("A").resolve(0, 0);
+        }
+        shard.waitMillis(300);
+
+        shard.logStalled = false;
+        shard.commit();
+
+        assertThat(shard.order(late).children()).extracting(Child::state).containsExactly(ChildState.ABANDONED);
+        assertThat(shard.order(late).stop()).isEqualTo(Stop.CONTRACT_CLOSED);
+        assertThat(shard.b.orders).isEmpty();
     }
 
     private void closeIn(long millis) {

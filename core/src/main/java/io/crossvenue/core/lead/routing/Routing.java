@@ -164,6 +164,11 @@ public final class Routing implements Decisions.Decider {
         return recalls.cancelledWithRoomToSpare(number);
     }
 
+    public boolean contractClosed(Order order) {
+        return Market.closed(liquidity.books(order))
+                || liquidity.ended(order.key().contract());
+    }
+
     /** Call it after each change to an order. */
     public void changed(Order order) {
         closes.changed(order);
@@ -189,8 +194,7 @@ public final class Routing implements Decisions.Decider {
             proposals.propose(swept);
         } else if (order.terms().expiredAt(time.wallMicros())) {
             stop(order, Stop.EXPIRY);
-        } else if (Market.closed(liquidity.books(order))
-                || liquidity.ended(order.key().contract())) {
+        } else if (contractClosed(order)) {
             stop(order, Stop.CONTRACT_CLOSED);
         } else if (caps.closedAll(order)) {
             stop(order, Stop.NOTHING_TO_CLOSE);
