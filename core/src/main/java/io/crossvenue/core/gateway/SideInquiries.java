@@ -26,6 +26,10 @@ final class SideInquiries {
         return !byChild.isEmpty();
     }
 
+    boolean owesAnswer() {
+        return byChild.values().stream().flatMap(List::stream).anyMatch(SideInquiry::mayRest);
+    }
+
     void connected() {
         byChild.values().stream().flatMap(List::stream).toList().forEach(SideInquiry::connected);
     }

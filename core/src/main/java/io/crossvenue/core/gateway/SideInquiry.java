@@ -21,5 +21,10 @@ abstract class SideInquiry extends Inquiry {
 
     abstract void heard(VenueReport report);
 
+    /** Whether its child must be cancelled, and the venue has yet to say that it does not have it live. */
+    boolean mayRest() {
+        return false;
+    }
+
     void connected() {}
 }

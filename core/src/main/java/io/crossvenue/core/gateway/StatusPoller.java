@@ -116,12 +116,18 @@ final class StatusPoller {
                                         || watch.heardNs - logonNs < 0));
     }
 
+    Stream<ChildWatch> watches() {
+        return watches.values().stream();
+    }
+
     int watched() {
         return watches.size();
     }
 
     boolean owesAnswer() {
-        return active.anyMatch(watch -> !watch.absent);
+        return sideInquiries.owesAnswer()
+                || active.anyMatch(
+                        watch -> !watch.absent || (watch.awaitsCancel() && watch.cancelSentNs == ChildWatch.NEVER));
     }
 
     long childrenWritten() {

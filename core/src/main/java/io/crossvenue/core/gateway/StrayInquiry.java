@@ -20,6 +20,7 @@ public final class StrayInquiry extends SideInquiry {
     private final StatusPoller poller;
     private final Owner owner;
     private long sinceNs;
+    private boolean mayRest = true;
 
     /** On the venue's clock. */
     private long cancelRefusedMicros = Long.MAX_VALUE;
@@ -65,6 +66,11 @@ public final class StrayInquiry extends SideInquiry {
     }
 
     @Override
+    boolean mayRest() {
+        return mayRest;
+    }
+
+    @Override
     void connected() {
         restart();
     }
@@ -73,6 +79,7 @@ public final class StrayInquiry extends SideInquiry {
     void heard(VenueReport report) {
         if (report instanceof VenueReport.Found found) {
             boolean live = found.state() == ChildState.WORKING;
+            mayRest = live;
             cancelRefusedMicros = live ? Long.MAX_VALUE : cancelRefusedMicros;
             if (live && found.queryId() == 0) {
                 restart();
@@ -80,6 +87,7 @@ public final class StrayInquiry extends SideInquiry {
                 sinceNs = time.nowNs();
             }
         } else if (report instanceof VenueReport.NotFound answer && covers(answer.queryId())) {
+            mayRest = false;
             notFound(answer);
         } else if (report instanceof VenueReport.Unclear reply
                 && reply.about() == VenueReport.About.CANCEL

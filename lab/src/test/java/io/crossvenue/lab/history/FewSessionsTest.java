@@ -2,15 +2,21 @@ package io.crossvenue.lab.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.Kill;
+import io.crossvenue.core.order.Child;
+import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
+import io.crossvenue.venue.config.Fault;
+import io.crossvenue.venue.config.Faults;
 import io.crossvenue.venue.config.SettingsChange;
 import io.crossvenue.venue.config.VenueEvent;
 import io.crossvenue.venue.runtime.VenueBranch;
@@ -83,6 +89,70 @@ class FewSessionsTest {
         assertThat(taken).hasSize(routers.venueContracts).allMatch(key -> hasEnded(routers, key));
     }
 
+    @ParameterizedTest
+    @CsvSource({"4, 1", "4, 2", "8, 1"})
+    void aCancelReachesAVenueThatHasLoweredItsLimitAndDroppedNoSession(int shards, int sessions) {
+        Routers routers = withSessions(shards, 1, shards);
+        List<OrderKey> taken = restOnEveryContract(routers, "resting");
+        routers.play(new VenueEvent.SetSettings(SettingsChange.ofSessions(sessions), null));
+        routers.leader().host.kill();
+        routers.runFor(2_000);
+
+        taken.forEach(key -> routers.ask(front -> front.cancel(Routers.ANN, new OrderRef.ByKey(key))));
+        routers.runFor(8_000L * shards);
+
+        assertThat(routers.liveAtVenue()).isZero();
+    }
+
+    @Test
+    void everyShardHearsOfABustThoughNoneHasAChild() {
+        Routers routers = withSessions(2, 1, 2);
+        List<OrderKey> keys = oneOnEachOfTwoShards();
+        keys.forEach(key -> routers.offerAt(key.contract(), "0.50"));
+        routers.runFor(100);
+        routers.play(new VenueEvent.SetFaults(Faults.NONE.with(Fault.BUST, 1), 1.0));
+        keys.forEach(key -> routers.ask(front -> front.submit(key, Routers.buy(100))));
+        routers.await(() -> keys.stream().allMatch(key -> hasEnded(routers, key)));
+        leaveOneSession(routers);
+
+        routers.runFor(60_000);
+
+        assertThat(keys)
+                .map(key -> order(routers, key))
+                .map(order -> List.of(order.filled(), order.traded().size()))
+                .containsOnly(List.of(100_00L, 0L));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theCancelOfAChildThatCameLateGetsATurn(boolean settledByHand) {
+        Routers routers = Routers.sharded(1, 2, Finality.NONE);
+        listForty(routers, Map.of("finality", "none"));
+        int resting = restOnEveryContract(routers, "resting").size();
+        List<OrderKey> keys = oneOnEachOfTwoShards();
+        routers.play(new VenueEvent.SetFaults(
+                new ObjectMapper()
+                        .convertValue(Map.of("lateOrder", 1, "lateMs", List.of(12_000, 12_000)), Faults.class),
+                1.0));
+        keys.forEach(key -> routers.ask(front -> front.submit(key, Routers.RESTING)));
+        routers.runFor(4_000);
+        leaveOneSession(routers);
+        routers.runFor(10_000);
+        assertThat(routers.liveAtVenue()).isEqualTo(resting + 2);
+
+        for (OrderKey key : keys) {
+            Child child = order(routers, key).children().get(0);
+            if (settledByHand && child.absent()) {
+                routers.ask(front -> front.settleByHand("ops", child.id(), List.of(), "by phone", false));
+            } else {
+                routers.ask(front -> front.cancel(Routers.ANN, new OrderRef.ByKey(key)));
+            }
+        }
+        routers.runFor(10_000);
+
+        assertThat(routers.liveAtVenue()).isEqualTo(resting);
+    }
+
     @Test
     void aChangedPasswordCostsOnlyOneLenderItsSession() {
         Routers routers = withSessions(4, 1, 4);
@@ -144,9 +214,21 @@ class FewSessionsTest {
                         assertThat(alert.text()).contains("alder serves other shards", "3 of 3 order sessions"));
     }
 
+    private static List<OrderKey> oneOnEachOfTwoShards() {
+        return List.of(Routers.key("o"), new OrderKey(Routers.ANN.name(), Routers.onAnotherShard(2), "p"));
+    }
+
+    private static void leaveOneSession(Routers routers) {
+        routers.play(new VenueEvent.SetSettings(SettingsChange.ofSessions(1), null));
+        routers.play(new VenueEvent.Cut(0.001));
+    }
+
     private static boolean hasEnded(Routers routers, OrderKey key) {
-        return routers.ask(front -> front.order(Routers.ANN, new OrderRef.ByKey(key)))
-                .isFinal();
+        return order(routers, key).isFinal();
+    }
+
+    private static Order order(Routers routers, OrderKey key) {
+        return routers.ask(front -> front.order(Routers.ANN, new OrderRef.ByKey(key)));
     }
 
     private static List<Integer> shardsLoggedOn(Routers routers) {
@@ -164,7 +246,10 @@ class FewSessionsTest {
     }
 
     private static Routers withVenue(Map<String, ?> settings, long seed, int shards) {
-        Routers routers = Routers.sharded(seed, shards);
+        return listForty(Routers.sharded(seed, shards), settings);
+    }
+
+    private static Routers listForty(Routers routers, Map<String, ?> settings) {
         routers.venueContracts = 40;
         routers.restartVenueWith(settings);
         routers.runFor(5_000);

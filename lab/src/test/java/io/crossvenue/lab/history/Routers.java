@@ -111,7 +111,11 @@ final class Routers {
 
     /** The desk then has a second contract, {@link #onAnotherShard}, which no venue lists. */
     static Routers sharded(long seed, int shards) {
-        return trading(seed, Finality.ORDERED, ArchiveOptions.DEFAULT, shards, 3);
+        return sharded(seed, shards, Finality.ORDERED);
+    }
+
+    static Routers sharded(long seed, int shards, Finality finality) {
+        return trading(seed, finality, ArchiveOptions.DEFAULT, shards, 3);
     }
 
     /** Each shard is on three of the routers. Shard 0 is on the first three. */
@@ -149,7 +153,11 @@ final class Routers {
 
     /** Alder speaks Kalshi's protocol, and the desk expects it to charge nothing. */
     static Routers onKalshi(long seed) {
-        VenueSettings kalshi = new ObjectMapper().convertValue(Map.of("protocol", "kalshi"), VenueSettings.class);
+        return onKalshi(seed, Map.of("protocol", "kalshi"));
+    }
+
+    static Routers onKalshi(long seed, Map<String, ?> settings) {
+        VenueSettings kalshi = new ObjectMapper().convertValue(settings, VenueSettings.class);
         VenueConfig config = PlainVenues.configOf("alder", 1, kalshi);
         VenueEntry entry = PublishedTerms.of(config, Path.of("/key.pem"));
         Routers routers = new Routers(

@@ -2,6 +2,7 @@ package io.crossvenue.router.limits;
 
 import io.crossvenue.core.Time;
 import io.crossvenue.router.limits.SessionStanding.Need;
+import io.crossvenue.router.venues.LogonRefusal;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.TreeMap;
@@ -16,6 +17,9 @@ final class SessionQueue {
     static final long HOLDS_NS = 2_000 * Time.MILLIS;
 
     private static final long PATIENCE_MAX_NS = 16 * PATIENCE_NS;
+    private static final long AFTER_VAIN_LOAN_NS = 10 * PATIENCE_NS;
+    /** After so long, a shard gets a turn whatever its need, to hear of fills and busts. */
+    private static final long NEWS_PATIENCE_NS = 45_000 * Time.MILLIS;
 
     private final Time time;
     private final Map<Integer, Place> places = new TreeMap<>();
@@ -25,6 +29,7 @@ final class SessionQueue {
 
     private static final class Place {
         final int shard;
+        final long sinceNs;
         SessionStanding standing;
         long heardNs;
         long dueNs;
@@ -32,6 +37,7 @@ final class SessionQueue {
 
         Place(int shard, SessionStanding standing, long nowNs) {
             this.shard = shard;
+            sinceNs = nowNs;
             this.standing = standing;
             dueNs = nowNs + PATIENCE_NS;
         }
@@ -67,7 +73,9 @@ final class SessionQueue {
         Place place = places.get(shard);
         if (place != null && !sameTurn) {
             place.dueNs = lastLoanNs + place.patienceNs;
-            place.patienceNs = Math.min(2 * place.patienceNs, PATIENCE_MAX_NS);
+            if (place.standing.refusal() != LogonRefusal.TOO_MANY_SESSIONS) {
+                place.patienceNs = Math.min(2 * place.patienceNs, PATIENCE_MAX_NS);
+            }
         }
     }
 
@@ -75,16 +83,43 @@ final class SessionQueue {
         logonSinceLastLoan |= ageNs < time.nowNs() - lastLoanNs;
     }
 
-    /** If not, even the lender is refused, as it is while the desk's password is being changed. */
-    boolean logonSinceLastLoan() {
-        return logonSinceLastLoan;
+    /**
+     * If nobody has logged on since the last loan, the venue may have lowered its limit by more than one, and more shards must
+     * leave. Or the desk's password has changed, and each lender would lose its session for good.
+     */
+    boolean anotherLoanMayHelp() {
+        return logonSinceLastLoan
+                || switch (refusal()) {
+                    case TOO_MANY_SESSIONS -> true;
+                    case UNEXPLAINED -> time.nowNs() - lastLoanNs >= AFTER_VAIN_LOAN_NS;
+                    case CREDENTIALS -> false;
+                };
     }
 
-    /** The shard whose turn it is, of those with at least this need, or {@link SessionStanding#NOBODY}. */
+    /** Mere news is not worth a session that may never come back. */
+    private boolean dueForNews(Place place) {
+        return time.nowNs() - place.sinceNs >= NEWS_PATIENCE_NS
+                && switch (refusal()) {
+                    case TOO_MANY_SESSIONS -> true;
+                    case UNEXPLAINED -> logonSinceLastLoan;
+                    case CREDENTIALS -> false;
+                };
+    }
+
+    private LogonRefusal refusal() {
+        return current()
+                .filter(place -> place.standing.waits())
+                .map(place -> place.standing.refusal())
+                .max(Comparator.naturalOrder())
+                .orElse(LogonRefusal.UNEXPLAINED);
+    }
+
+    /** The shard whose turn it is, of those with at least this need or a long wait, or {@link SessionStanding#NOBODY}. */
     int next(Need least) {
         long nowNs = time.nowNs();
         return current()
-                .filter(place -> place.standing.waits() && place.standing.need().compareTo(least) >= 0)
+                .filter(place ->
+                        place.standing.waits() && (place.standing.need().compareTo(least) >= 0 || dueForNews(place)))
                 .filter(place -> nowNs - place.dueNs >= 0)
                 .max(Comparator.<Place, Need>comparing(place -> place.standing.need())
                         .thenComparingLong(place -> nowNs - place.dueNs))

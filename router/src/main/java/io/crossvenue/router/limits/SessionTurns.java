@@ -22,6 +22,7 @@ public final class SessionTurns {
     private final Gateway gateway;
     private final BooleanSupplier awaitsList;
     private final BooleanSupplier killed;
+    private final BooleanSupplier hasTraded;
     private final VenueSession session;
     private final SessionQueue queue;
     private int borrower = NOBODY;
@@ -36,12 +37,14 @@ public final class SessionTurns {
             Gateway gateway,
             BooleanSupplier awaitsList,
             BooleanSupplier killed,
+            BooleanSupplier hasTraded,
             VenueSession session) {
         this.time = time;
         this.shard = shard;
         this.gateway = gateway;
         this.awaitsList = awaitsList;
         this.killed = killed;
+        this.hasTraded = hasTraded;
         this.session = session;
         queue = new SessionQueue(time);
         lastWaitedNs = time.nowNs() - SessionQueue.HOLDS_NS;
@@ -49,6 +52,7 @@ public final class SessionTurns {
 
     /** Call it a few times a second. Returns what to tell the other shards, which is nothing while no shard waits. */
     Optional<SessionStanding> tick() {
+
         if (borrower == NOBODY) {
             nameBorrower();
         } else {
@@ -60,7 +64,8 @@ public final class SessionTurns {
         boolean ofInterest =
                 borrower != NOBODY || queue.anyWaits() || time.nowNs() - lastWaitedNs < SessionQueue.HOLDS_NS;
         return ofInterest
-                ? Optional.of(new SessionStanding(need(), gateway.loggedOn(), gateway.loggedOnForNs(), borrower))
+                ? Optional.of(new SessionStanding(
+                        need(), gateway.loggedOn(), gateway.loggedOnForNs(), borrower, session.refusal()))
                 : Optional.empty();
     }
 
@@ -86,10 +91,10 @@ public final class SessionTurns {
             return;
         }
         borrower = switch (need()) {
-            case NONE -> queue.next(Need.CHILDREN);
+            case NONE, NEWS -> queue.next(Need.CHILDREN);
             // A lender that cannot return soon has cancels waiting too, and would draw the others out one by one.
             case CHILDREN, ANSWER ->
-                queue.logonSinceLastLoan() && !queue.hasIdleSession() ? queue.next(Need.ANSWER) : NOBODY;
+                queue.anotherLoanMayHelp() && !queue.hasIdleSession() ? queue.next(Need.ANSWER) : NOBODY;
             case LIST -> NOBODY;
         };
         if (borrower != NOBODY) {
@@ -120,7 +125,10 @@ public final class SessionTurns {
         } else if (gateway.owesAnswer()) {
             return Need.ANSWER;
         }
-        boolean trading = gateway.loggedOn() && gateway.childrenSent() > 0 && !killed.getAsBoolean();
-        return trading || gateway.mayHaveChildren() ? Need.CHILDREN : Need.NONE;
+        boolean trading = gateway.childrenSent() > 0 && !killed.getAsBoolean();
+        if (trading || gateway.mayHaveChildren()) {
+            return Need.CHILDREN;
+        }
+        return gateway.loggedOn() || !hasTraded.getAsBoolean() ? Need.NONE : Need.NEWS;
     }
 }

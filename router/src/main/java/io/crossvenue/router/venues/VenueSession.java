@@ -42,6 +42,7 @@ public final class VenueSession {
     private long redialNs;
     private long awayUntilNs;
     private long afterBriefSessionNs;
+    private LogonRefusal refusal = LogonRefusal.UNEXPLAINED;
     private boolean closed;
 
     public VenueSession(
@@ -64,6 +65,11 @@ public final class VenueSession {
         losses = new SessionLosses(host, time, alert);
         failures = new FailedLogons(time, others, alert);
         current = new Logon();
+    }
+
+    /** Why the last logon failed. It means nothing while there is a session. */
+    public LogonRefusal refusal() {
+        return refusal;
     }
 
     public void flush() {
@@ -138,6 +144,7 @@ public final class VenueSession {
                 LOG.info("Logged on to {}", gateway.terms().name());
                 loggedOnNs = time.nowNs();
                 failures.end();
+                refusal = LogonRefusal.UNEXPLAINED;
                 redialNs = pace.redialLeast().toNanos();
                 gateway.timing().loggedOn(loggedOnNs - dialledNs);
                 gateway.connected(session, venueMicros);
@@ -231,6 +238,7 @@ public final class VenueSession {
                 if (redialNs == pace.redialLeast().toNanos()) {
                     LOG.warn("Cannot log on to {} ({}); trying again", venue, why);
                 }
+                refusal = LogonRefusal.of(why);
                 delayNs = Math.max(delayNs, failures.add(why, dialledNs));
             }
             logOnAfter(delayNs);

@@ -156,9 +156,11 @@ public final class LeaderTerm implements LeaderListener, Time {
                         () -> leader.ahead().history().restart().awaited().contains(name);
                 BooleanSupplier killed = () -> leader.ahead().desk().venueKilled(name)
                         || leader.ahead().desk().kills().contains(Kill.DESK);
+                BooleanSupplier hasTraded =
+                        () -> !leader.ahead().positions().contracts().isEmpty();
                 limits.add(
                         leader.gateway(name),
-                        new SessionTurns(this, shard, leader.gateway(name), awaitsList, killed, session));
+                        new SessionTurns(this, shard, leader.gateway(name), awaitsList, killed, hasTraded, session));
             }
         }
     }
