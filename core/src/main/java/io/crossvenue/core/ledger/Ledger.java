@@ -273,6 +273,11 @@ public final class Ledger {
         return quarantine == null ? "" : quarantine.text();
     }
 
+    /** Each is by its venue. */
+    public List<Note> quarantines() {
+        return List.copyOf(quarantines.values());
+    }
+
     /** Null if no leader has seen the contract quoted. */
     public @Nullable LastMarket lastMarket(String contract) {
         return markets.get(contract);

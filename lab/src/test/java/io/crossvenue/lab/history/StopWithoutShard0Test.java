@@ -4,6 +4,7 @@ import static io.crossvenue.lab.history.Routers.ANN;
 import static io.crossvenue.lab.history.Routers.RESTING;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Desk;
@@ -14,9 +15,12 @@ import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.router.front.Front;
 import io.crossvenue.router.front.PartlySaved;
+import io.crossvenue.venue.config.SettingsChange;
+import io.crossvenue.venue.config.VenueEvent;
 import io.crossvenue.venue.config.VenueSettings;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -109,6 +113,41 @@ class StopWithoutShard0Test {
         assertThat(routers.refusal(submit(1, "later"))).isEqualTo(Refusal.Kind.NOT_ALLOWED);
         assertThat(routers.result(bystander.send(front -> front.health(1))).kills())
                 .containsExactly(ANNS_SWITCH);
+    }
+
+    @Test
+    void aQuarantineReachesEveryShardThatHasALeaderAndOneLiftEndsIt() {
+        crash(0);
+        Map<String, ?> dear = Map.of("fee", Map.of("taker", Map.of("flat", "0.20")));
+        routers.play(new VenueEvent.SetSettings(new ObjectMapper().convertValue(dear, SettingsChange.class), null));
+        routers.offerAt(contracts.get(1), "0.50");
+        routers.runFor(500);
+
+        routers.result(at(1).send(front -> front.submit(key(1, "overcharged"), Routers.buy(10))));
+        routers.runFor(2_000);
+
+        assertThat(routers.liveAtVenue()).as("only shard 0's child").isEqualTo(1);
+        assertSavedAndThenLifted(new Kill(Kill.Scope.VENUE, "alder"));
+    }
+
+    @Test
+    void soDoesTheStopForACancelThatTheLogLacks() {
+        crash(0);
+        routers.play(new VenueEvent.Cut(1.0));
+        routers.play(new VenueEvent.CancelByHand(contracts.get(1)));
+
+        routers.runFor(6_000);
+
+        assertThat(routers.liveAtVenue()).as("only shard 0's child").isEqualTo(1);
+        assertSavedAndThenLifted(Kill.DESK);
+    }
+
+    private void assertSavedAndThenLifted(Kill kill) {
+        restart(0);
+        assertSaved(List.of(kill));
+        assertThat(routers.liveAtVenue()).isZero();
+        routers.result(change(0, new DeskChange.SetKill(kill, false)));
+        assertSaved(List.of());
     }
 
     private enum Teller {

@@ -2,8 +2,6 @@ package io.crossvenue.router.shard.history;
 
 import io.crossvenue.core.Time;
 import io.crossvenue.core.correction.CorrectionCursor;
-import io.crossvenue.core.desk.Desk;
-import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.ledger.CorrectionCommand;
@@ -14,6 +12,7 @@ import io.crossvenue.router.RouterEvent;
 import io.crossvenue.router.RouterSettings;
 import io.crossvenue.router.shard.leader.ArchiveLookup;
 import io.crossvenue.router.shard.leader.LeaderTerm;
+import io.crossvenue.router.shard.leader.OwnKill;
 import io.crossvenue.router.shard.leader.RouterContext;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -122,18 +121,14 @@ public final class HistoryCheck {
         return reopening;
     }
 
-    /** The guard keeps a late request from undoing an operator's decision to go on. */
     private void spread() {
         spreading = !committed.history().loss().isEmpty();
         if (!spreading) {
             return;
         }
-        Desk desk = committed.desk();
-        if (!desk.kills().contains(Kill.DESK)) {
-            context.reviser()
-                    .accept(
-                            "shard " + committed.ids().shard(),
-                            DeskChange.IfNotSwitchedSince.turnOn(desk.version(), Kill.DESK));
+        if (!committed.desk().kills().contains(Kill.DESK)) {
+            OwnKill.turnOn(
+                    context, term, committed, Kill.DESK, committed.history().lastLossMicros());
         }
         term.after(SPREAD_EVERY_NS, this::spread);
     }

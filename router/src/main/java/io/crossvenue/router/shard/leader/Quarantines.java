@@ -2,14 +2,12 @@ package io.crossvenue.router.shard.leader;
 
 import io.crossvenue.core.Time;
 import io.crossvenue.core.correction.Stray;
-import io.crossvenue.core.desk.Desk;
-import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Kill;
-import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.ledger.CorrectionCommand;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.ledger.ShardCommand;
 import io.crossvenue.core.money.Sizes;
+import io.crossvenue.core.order.Note;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.venue.VenueReport;
 import java.util.Optional;
@@ -92,18 +90,13 @@ public final class Quarantines {
                 why);
     }
 
-    /** The guard keeps a shard that has yet to hear of an operator's decision from undoing it. */
     private void spread() {
-        Desk desk = committed.desk();
-        desk.venues().stream()
-                .map(VenueTerms::name)
-                .filter(venue -> !committed.quarantine(venue).isEmpty() && !desk.venueKilled(venue))
-                .findFirst()
-                .ifPresent(venue -> context.reviser()
-                        .accept(
-                                "shard " + committed.ids().shard(),
-                                DeskChange.IfNotSwitchedSince.turnOn(
-                                        desk.version(), new Kill(Kill.Scope.VENUE, venue))));
+        for (Note quarantine : committed.quarantines()) {
+            String venue = quarantine.by();
+            if (committed.desk().venue(venue) != null && !committed.desk().venueKilled(venue)) {
+                OwnKill.turnOn(context, term, committed, new Kill(Kill.Scope.VENUE, venue), quarantine.atMicros());
+            }
+        }
         term.after(SPREAD_EVERY_NS, this::spread);
     }
 }
