@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Kalshi's books, from its WebSocket, and its markets' states, from REST. The stream shows an unknown market as an empty book,
@@ -31,6 +32,7 @@ public final class KalshiFeed implements FeedSession {
     private static final long BEAT_NS = 200 * Time.MILLIS;
     private static final long POLL_NS = 1_000 * Time.MILLIS;
     private static final long READ_AGAIN_NS = 300 * Time.MILLIS;
+    private static final long USUAL_CACHE_NS = 5_000 * Time.MILLIS;
     private static final long FEE_TURN_NS = 250 * Time.MILLIS;
     private static final int TICKERS_PER_READ = 100;
 
@@ -195,16 +197,15 @@ public final class KalshiFeed implements FeedSession {
         for (JsonNode each : listed) {
             KalshiMarket market = KalshiMarket.of(each);
             markets.put(market.ticker(), market);
-            exchanges.learn(market);
         }
         // Without this, the prices of offers are those of NO.
         ObjectNode subscription = KalshiJson.object().put("use_yes_price", true);
         ArrayNode added = subscription.putArray("market_tickers");
         for (MarketBook book : batch) {
-            KalshiMarket market = markets.get(book.ticker);
+            book.news.read(markets.get(book.ticker), loop.nowNs());
             toRead.remove(book);
             routine.remove(book);
-            book.describe(market);
+            KalshiMarket market = show(book);
             if (market != null && market.state() == SymbolState.OPEN && !book.subscribed) {
                 book.subscribed = true;
                 fees.follow(book, market.event());
@@ -215,6 +216,27 @@ public final class KalshiFeed implements FeedSession {
             stream.subscribe("orderbook_delta", subscription);
             fees.hurry();
         }
+    }
+
+    private @Nullable KalshiMarket show(MarketBook book) {
+        KalshiMarket market = book.news.current(stream.venueMicros());
+        if (market != null) {
+            exchanges.learn(market);
+        }
+        book.describe(market);
+        return market;
+    }
+
+    /** The read that follows at once may be cached, so the market is read again with later polls. */
+    private void lifecycleEvent(MarketBook book, JsonNode event) {
+        book.news.heard(event, loop.nowNs());
+        if (book.described()) {
+            show(book);
+        }
+        needsReading(book);
+        readMarkets();
+        loop.schedule(USUAL_CACHE_NS, () -> needsReading(book));
+        loop.schedule(MarketNews.READS_TRAIL_NS, () -> needsReading(book));
     }
 
     private final class Frames implements KalshiStream.Reader {
@@ -237,8 +259,7 @@ public final class KalshiFeed implements FeedSession {
             } else if (book != null && type.equals("orderbook_delta")) {
                 changed(book, body);
             } else if (book != null && type.equals("market_lifecycle_v2")) {
-                needsReading(book);
-                readMarkets();
+                lifecycleEvent(book, body);
             }
         }
 

@@ -4,6 +4,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.crossvenue.adapter.FeedSession;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.venuekalshi.wire.KalshiJson;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.RoundingMode;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -11,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * What the router needs of one of Kalshi's markets.
  *
  * @param state a market that has yet to open, or is paused, counts as unlisted, because a close would end its orders
- * @param tick the coarsest step among its bands of prices, which is valid in all of them
+ * @param tick the least multiple of the steps of all its bands of prices
  * @param exchange the number of the exchange shard that trades it, if the venue says
  * @param payout what YES pays, once there is a result that is not in dispute
  */
@@ -24,10 +27,6 @@ public record KalshiMarket(
         @Nullable Integer payout) {
     public static KalshiMarket of(JsonNode json) {
         String status = KalshiJson.text(json, "status");
-        int tick = 0;
-        for (JsonNode band : json.path("price_ranges")) {
-            tick = Math.max(tick, KalshiJson.price(band, "step"));
-        }
         return new KalshiMarket(
                 KalshiJson.text(json, "ticker"),
                 KalshiJson.text(json, "event_ticker"),
@@ -36,18 +35,62 @@ public record KalshiMarket(
                     case "closed", "determined", "disputed", "amended", "finalized" -> FeedSession.SymbolState.CLOSED;
                     default -> FeedSession.SymbolState.UNLISTED;
                 },
-                tick,
+                tick(json),
                 json.hasNonNull("exchange_index") ? json.path("exchange_index").asInt() : null,
-                Set.of("determined", "amended", "finalized").contains(status) ? payout(json) : null);
+                Set.of("determined", "amended", "finalized").contains(status)
+                        ? payout(json, "settlement_value_dollars")
+                        : null);
     }
 
     public boolean hasClosed() {
         return state == FeedSession.SymbolState.CLOSED;
     }
 
-    private static @Nullable Integer payout(JsonNode json) {
-        if (json.hasNonNull("settlement_value_dollars")) {
-            return KalshiJson.price(json, "settlement_value_dollars");
+    /** The market as one of the stream's lifecycle events leaves it. */
+    KalshiMarket after(JsonNode news, long venueMicros) {
+        return switch (news.path("event_type").asText("")) {
+            case "determined" -> with(FeedSession.SymbolState.CLOSED, payout(news, "settlement_value"));
+            case "settled" -> with(FeedSession.SymbolState.CLOSED, payout);
+            case "close_date_updated" ->
+                news.path("close_ts").asLong(Long.MAX_VALUE) <= venueMicros / 1_000_000
+                        ? with(FeedSession.SymbolState.CLOSED, payout)
+                        : this;
+            case "deactivated" ->
+                state == FeedSession.SymbolState.OPEN
+                                && news.path("is_deactivated").asBoolean(true)
+                        ? with(FeedSession.SymbolState.UNLISTED, null)
+                        : this;
+            case "price_level_structure_updated" ->
+                tick(news) == 0 ? this : new KalshiMarket(ticker, event, state, tick(news), exchange, payout);
+            default -> this;
+        };
+    }
+
+    private KalshiMarket with(FeedSession.SymbolState newState, @Nullable Integer newPayout) {
+        return new KalshiMarket(ticker, event, newState, tick, exchange, newPayout);
+    }
+
+    private static int tick(JsonNode json) {
+        int tick = 0;
+        for (JsonNode band : json.path("price_ranges")) {
+            int step = Math.max(1, KalshiJson.price(band, "step"));
+            tick = tick == 0
+                    ? step
+                    : tick
+                            / BigInteger.valueOf(tick)
+                                    .gcd(BigInteger.valueOf(step))
+                                    .intValue()
+                            * step;
+        }
+        return tick;
+    }
+
+    /** Kalshi may give six decimals, and a price has four. */
+    private static @Nullable Integer payout(JsonNode json, String field) {
+        if (json.hasNonNull(field)) {
+            return KalshiJson.price(BigDecimal.valueOf(KalshiJson.money(json, field), 6)
+                    .setScale(4, RoundingMode.HALF_UP)
+                    .toPlainString());
         }
         return switch (json.path("result").asText("")) {
             case "yes" -> Dollars.ONE;

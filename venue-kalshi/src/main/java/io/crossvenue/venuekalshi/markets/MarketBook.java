@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** One market's book. Kalshi sends changes and the router wants totals. The router sees it only while the market trades, and once its fee has been read. */
 final class MarketBook {
     final String ticker;
+    final MarketNews news = new MarketNews();
     boolean subscribed;
 
     private final FeedSession.Listener router;
@@ -34,6 +35,10 @@ final class MarketBook {
     void rekey(int newKey) {
         key = newKey;
         described = false;
+    }
+
+    boolean described() {
+        return described;
     }
 
     /** The market is null if the venue has none of that name. */

@@ -12,6 +12,8 @@ import io.crossvenue.venuefix.feed.Trading;
 import io.crossvenue.venuekalshi.wire.KalshiJson;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -24,6 +26,9 @@ final class MarketReads {
 
     private final Context context;
     private final Feed feed;
+    private final Map<Integer, Cached> cache = new HashMap<>();
+
+    private record Cached(JsonNode market, long atMicros) {}
 
     MarketReads(Context context, Feed feed) {
         this.context = context;
@@ -64,8 +69,21 @@ final class MarketReads {
         ObjectNode page = KalshiJson.object()
                 .put("cursor", shown.length < call.limit() ? "" : Integer.toString(shown[shown.length - 1]));
         ArrayNode markets = page.putArray("markets");
-        IntStream.of(shown).forEach(contract -> markets.add(market(contract)));
+        IntStream.of(shown).forEach(contract -> markets.add(cached(contract)));
         return page;
+    }
+
+    /** Kalshi caches its reads of markets for some seconds. Here that is for {@code statusLagMs}. */
+    private JsonNode cached(int contract) {
+        long nowMicros = context.loop().wallMicros();
+        return cache.compute(
+                        contract,
+                        (same, last) -> last != null
+                                        && nowMicros - last.atMicros
+                                                < context.settings().statusLagMs() * 1_000
+                                ? last
+                                : new Cached(market(contract), nowMicros))
+                .market;
     }
 
     /** The venue keeps no figures of volume or of past prices, so those are zero. */
@@ -90,11 +108,7 @@ final class MarketReads {
                 .put("settlement_bounds_type", "default")
                 .put("can_close_early", true)
                 .put("price_level_structure", tick < 100 ? "deci_cent" : "linear_cent");
-        json.putArray("price_ranges")
-                .addObject()
-                .put("start", "0.0000")
-                .put("end", "1.0000")
-                .put("step", KalshiJson.priceText(tick));
+        putBands(json, tick);
         Stream.of("created_time", "updated_time", "open_time").forEach(field -> json.put(field, LONG_AGO));
         Stream.of("close_time", "latest_expiration_time").forEach(field -> json.put(field, FAR_AHEAD));
         Stream.of("no_sub_title", "expiration_value", "rules_primary", "rules_secondary")
@@ -164,6 +178,14 @@ final class MarketReads {
                         "fee_multiplier" + suffix,
                         taker.divide(new BigDecimal("0.07"), 9, RoundingMode.DOWN)
                                 .doubleValue());
+    }
+
+    static void putBands(ObjectNode json, int tick) {
+        json.putArray("price_ranges")
+                .addObject()
+                .put("start", "0.0000")
+                .put("end", "1.0000")
+                .put("step", KalshiJson.priceText(tick));
     }
 
     static String result(int payout) {

@@ -112,12 +112,13 @@ public final class MarketStream implements Subscriber, HttpLink.Peer {
         feed.left(this);
     }
 
-    /** An unknown market has an empty book. A close empties the book, and its event tells nothing else. */
+    /** An unknown market has an empty book. A close empties the book. */
     @Override
     public void reset(int key, Trading trading) {
         Shown market = byKey.get(key);
         if (market.changes > 0 && trading == Trading.CLOSED) {
-            event(market, "close_date_updated");
+            event(market, "close_date_updated")
+                    .put("close_ts", context.clock().fromTrue(loop.wallMicros()) / 1_000_000);
         }
         ObjectNode snapshot = market.message();
         market.sizes.clear();
@@ -159,7 +160,7 @@ public final class MarketStream implements Subscriber, HttpLink.Peer {
     @Override
     public void terms(int key, ListedTerms terms) {
         if (byKey.get(key).snapshot == null) {
-            event(byKey.get(key), "price_level_structure_updated");
+            MarketReads.putBands(event(byKey.get(key), "price_level_structure_updated"), terms.tick());
         }
     }
 

@@ -1,0 +1,52 @@
+package io.crossvenue.venuekalshi.markets;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.crossvenue.core.Time;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One market as it was last read, under the stream's recent events. Reads are cached for some seconds, so one that follows
+ * an event may not show it. An event never opens a market: that waits for a read.
+ */
+final class MarketNews {
+    /** Kalshi says that a read can be several seconds old. */
+    static final long READS_TRAIL_NS = 15_000 * Time.MILLIS;
+
+    /** The latest of each type, oldest first. */
+    private final Map<String, Heard> events = new LinkedHashMap<>();
+
+    private @Nullable KalshiMarket lastRead;
+
+    private record Heard(JsonNode event, long atNs) {}
+
+    void heard(JsonNode event, long nowNs) {
+        String type = event.path("event_type").asText("");
+        if (type.equals("activated")) {
+            events.keySet().retainAll(Set.of("price_level_structure_updated"));
+        }
+        events.remove(type);
+        events.put(type, new Heard(event, nowNs));
+    }
+
+    /** A result stands for as long as reads show the market as not yet closed. */
+    void read(@Nullable KalshiMarket market, long nowNs) {
+        lastRead = market;
+        boolean closed = market != null && market.hasClosed();
+        events.entrySet()
+                .removeIf(each -> nowNs - each.getValue().atNs >= READS_TRAIL_NS
+                        && (closed || !each.getKey().equals("determined")));
+    }
+
+    /** Null if no read has shown the market. */
+    @Nullable
+    KalshiMarket current(long venueMicros) {
+        KalshiMarket market = lastRead;
+        for (Heard heard : events.values()) {
+            market = market == null ? null : market.after(heard.event, venueMicros);
+        }
+        return market;
+    }
+}
