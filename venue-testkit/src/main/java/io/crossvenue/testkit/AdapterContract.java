@@ -306,6 +306,27 @@ public abstract class AdapterContract {
                 "each listed child's id, whether it is open, and its filled size");
     }
 
+    /** After a restore, only this shows a cancel that the log has lost. */
+    @Test
+    public final void aListHasAnOlderChildThatEndedAfterItsStart() throws InterruptedException {
+        Logon logon = logOn();
+        Guarantees guarantees = call(logon.session::guarantees);
+        assumeTrue(guarantees.listsOrders());
+        VenueOrder child = rest(logon, "A-1");
+        Thread.sleep(2_000); // A venue may count whole seconds.
+        long stillOpenMicros = queryUntil(logon, child, ChildState.WORKING).asOfMicros();
+        run(() -> logon.session.cancel(child));
+        queryUntil(logon, child, ChildState.CANCELLED);
+
+        long sinceMicros = guarantees.listsByCreation() ? logon.venueMicros : stillOpenMicros - 500_000;
+        run(() -> logon.session.list("L1", sinceMicros, ""));
+
+        assertTrue(
+                logon.events.await(StatusPage.class, page -> page.requestId().equals("L1")).children().stream()
+                        .anyMatch(each -> each.childId().equals("A-1") && !each.open()),
+                "the child was not listed. If the venue selects by when an order was made, say withListsByCreation(true)");
+    }
+
     @Test
     public final void aVenueThatIsSaidToListFillsShowsASuccessorOneThatItMissed() throws InterruptedException {
         venue.offer(60);

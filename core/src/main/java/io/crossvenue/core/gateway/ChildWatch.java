@@ -85,6 +85,9 @@ final class ChildWatch extends Inquiry {
     /** When a list last showed nothing new of it. */
     long listedNs = NEVER;
 
+    /** The latest time on its venue's clock for which a report, an answer or a list has told how it stands. */
+    private long toldOfMicros;
+
     long firstQueryNs = NEVER;
     long lastQueryNs;
     int asked;
@@ -118,6 +121,16 @@ final class ChildWatch extends Inquiry {
             lastAnswer = null; // A report has overtaken it.
         }
         ended = child.state().ended();
+    }
+
+    void toldOf(long asOfMicros) {
+        toldOfMicros = Math.max(toldOfMicros, asOfMicros);
+    }
+
+    /** Whether a list that held at this time, and lacks the child, hides nothing. One that arrives later is in a later list. */
+    boolean accountedFor(long asOfMicros) {
+        boolean yetToArrive = !acknowledged && (absent || boundTo != null || writtenNs != NEVER);
+        return toldOfMicros >= asOfMicros || ended || expired != null || yetToArrive;
     }
 
     /** A query about it has just left. */

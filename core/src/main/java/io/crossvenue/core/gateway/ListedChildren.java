@@ -37,6 +37,10 @@ final class ListedChildren {
             if (listed.open()) {
                 poller.seenLive(watch, page.asOfMicros());
             }
+            // An unexplained cancel is judged only when the child's end is booked.
+            if (!VenueReport.Found.UNEXPLAINED.equals(listed.reason())) {
+                watch.toldOf(page.asOfMicros());
+            }
             if (showsItsEnd(listed, watch)) {
                 listener.count(RoutingEvent.CHANGE_FOUND_BY_LIST);
                 replies.pass(watch, endOf(listed, page));

@@ -30,6 +30,7 @@ public final class MassStatus {
     private final StatusPoller poller;
     private final ListedChildren children;
     private final PageRequest request;
+    private final UnlistedChildren unlisted;
     private final LongSupplier listedThroughMicros;
     private @Nullable Reader reader;
 
@@ -64,9 +65,9 @@ public final class MassStatus {
         }
 
         /**
-         * Every child that had reached the venue by this time has been listed.
+         * The list held at this time.
          *
-         * @param current whether that is after our first logon, and so covers all that was done before it
+         * @param current whether it covers all that was done before our first logon: it is newer, and every unsettled child that it lacks has been answered for
          */
         void ended(long asOfMicros, boolean current);
     }
@@ -78,10 +79,12 @@ public final class MassStatus {
         this.time = time;
         this.poller = poller;
         request = new PageRequest(time, poller, "list");
+        unlisted = new UnlistedChildren(time, poller, () -> catchUp != null);
     }
 
     /** Starts now, or at the next logon. It replaces the last reader. */
     public void read(Reader next) {
+        unlisted.abandon();
         reader = next;
         if (catchUp == null || next.urgent()) {
             catchUp = null;
@@ -129,12 +132,22 @@ public final class MassStatus {
                 request(reading, page.nextCursor());
             } else {
                 poller.resting.listEnded();
-                if (catchUp == null) {
-                    reader = null;
-                }
-                reading.ended(asOfMicros, asOfMicros >= firstLogonMicros);
+                end(reading, asOfMicros);
             }
         });
+    }
+
+    private void end(Reader reading, long heldMicros) {
+        boolean current = heldMicros >= firstLogonMicros;
+        boolean mustBeWhole = catchUp == null && current && !reading.enough();
+        if (catchUp == null) {
+            reader = null;
+        }
+        if (mustBeWhole) {
+            unlisted.account(heldMicros, whole -> reading.ended(heldMicros, whole));
+        } else {
+            reading.ended(heldMicros, current);
+        }
     }
 
     private @Nullable Reader current() {
@@ -174,7 +187,20 @@ public final class MassStatus {
                 return venueMicros;
             }
             long through = listedThroughMicros.getAsLong();
-            return through == 0 ? venueMicros - History.LIST_MARGIN_MICROS : Math.min(through, venueMicros);
+            long endedSince = through == 0 ? venueMicros - History.LIST_MARGIN_MICROS : Math.min(through, venueMicros);
+            return poller.guarantees().listsByCreation() && poller.resting.allConfirmed()
+                    ? Math.min(endedSince, beforeOldestChild(venueMicros))
+                    : endedSince;
+        }
+
+        /** Such a list may be very long, but queries take turns with its pages, and it ends once few of them wait. */
+        private long beforeOldestChild(long venueMicros) {
+            long madeMicros = poller.watches()
+                    .filter(children::couldSettle)
+                    .mapToLong(watch -> watch.venueOrder.madeMicros())
+                    .min()
+                    .orElse(time.wallMicros());
+            return venueMicros - (time.wallMicros() - madeMicros) - History.LIST_MARGIN_MICROS;
         }
 
         @Override

@@ -74,6 +74,9 @@ final class ReplyJudge {
     }
 
     private void found(@Nullable ChildWatch watch, VenueReport.Found report) {
+        if (watch != null) {
+            watch.toldOf(report.asOfMicros());
+        }
         boolean answer = report.queryId() != 0;
         if (answer) {
             answered(
@@ -152,6 +155,7 @@ final class ReplyJudge {
 
     private void notFound(ChildWatch watch, VenueReport.NotFound answer) {
         answered(watch, answer.queryId(), answer.atMicros(), answer.asOfMicros(), 0);
+        watch.toldOf(answer.asOfMicros());
         boolean ours = watch.covers(answer.queryId());
         if (!watch.acknowledged) {
             note(

@@ -48,7 +48,8 @@ public record Guarantees(
         REDUCES,
         EXPIRES_IMMEDIATE,
         LISTS_TOTALS,
-        LISTS_FILLS
+        LISTS_FILLS,
+        LISTS_BY_CREATION
     }
 
     /** For a venue that takes no expiry and has no {@link Ability}. */
@@ -97,6 +98,15 @@ public record Guarantees(
     /** Whether the venue answers {@link VenueConnection#listFills}. */
     public boolean listsFills() {
         return listsOrders && claims.contains(Ability.LISTS_FILLS);
+    }
+
+    /** For a venue whose lists have the ended children that were made since the time, and not those that ended since. */
+    public Guarantees withListsByCreation(boolean byCreation) {
+        return with(Ability.LISTS_BY_CREATION, byCreation);
+    }
+
+    public boolean listsByCreation() {
+        return claims.contains(Ability.LISTS_BY_CREATION);
     }
 
     private Guarantees with(Ability ability, boolean claimed) {

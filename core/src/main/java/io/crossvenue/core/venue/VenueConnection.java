@@ -47,6 +47,7 @@ public interface VenueConnection {
 
     /**
      * Asks for a page of the session's children: the open ones, and those that ended since that time on its clock.
+     * Under {@link Guarantees#withListsByCreation}, the ended ones are those that were made since then.
      *
      * @param cursor empty for the first page, and then what the page before gave
      */

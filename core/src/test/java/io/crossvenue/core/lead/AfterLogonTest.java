@@ -187,9 +187,20 @@ class AfterLogonTest {
         shard.waitMillis(5);
         assertThat(read).isEmpty();
 
-        venue.lists(List.of(open(0, 0), open(1, 4)), 0, 0);
+        venue.lists(List.of(open(0, 0), open(1, 4), open(2, 0)), 0, 0);
 
-        assertThat(read).hasSize(2);
+        assertThat(read).hasSize(3);
+        assertThat(venue.queried).containsExactly(id(1));
+    }
+
+    @Test
+    void aChildThatAReadersListLacksIsAskedAboutAtOnce() {
+        rest(3);
+        shard.waitMillis(5);
+        shard.leader.gateway("A").massStatus().read(new Collecting(new ArrayList<>(), false));
+
+        venue.lists(List.of(open(0, 0), open(2, 0)), 0, 0);
+
         assertThat(venue.queried).containsExactly(id(1));
     }
 

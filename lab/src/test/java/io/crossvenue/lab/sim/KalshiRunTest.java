@@ -37,7 +37,8 @@ class KalshiRunTest {
 
     @Test
     void aChildThatIsHeldUpForSecondsIsShutOut() throws IOException {
-        run("events=[{atSec: 2, do: faults, venue: alder, set: {lateOrder: 1, lateMs: [3000, 3000]}, forSec: 0.5}]");
+        String spell = "{atSec: %d, do: faults, venue: alder, set: {lateOrder: 1, lateMs: [3000, 3000]}, forSec: 0.5}";
+        run("events=[" + spell.formatted(2) + ", " + spell.formatted(5) + "]");
         Map<String, Long> readAt = ofAlder("order").stream()
                 .collect(Collectors.toMap(
                         order -> order.get("id").asText(),

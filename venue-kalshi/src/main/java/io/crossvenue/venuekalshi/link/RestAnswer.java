@@ -6,7 +6,7 @@ import com.fasterxml.jackson.databind.node.MissingNode;
 /** What came of one request. */
 public record RestAnswer(int status, JsonNode body) {
     /** No byte of the request left, and none will. */
-    static final RestAnswer UNSENT = new RestAnswer(-1, MissingNode.getInstance());
+    public static final RestAnswer UNSENT = new RestAnswer(-1, MissingNode.getInstance());
 
     /** The request left, and its connection closed or its time ran out. */
     static final RestAnswer UNANSWERED = new RestAnswer(0, MissingNode.getInstance());

@@ -31,7 +31,8 @@ public final class KalshiOrderSession implements OrderSession {
     public static final Guarantees GUARANTEES = new Guarantees(Set.of(), Set.of(SelfTrade.CANCEL_NEW), true, false)
             .withExpiry(1_000_000)
             .withListedTotals(true)
-            .withListedFills(true);
+            .withListedFills(true)
+            .withListsByCreation(true);
 
     /** An order costs 10 tokens and a cancel 2. Reads have their own budget, and a query usually takes two. */
     private static final MessageCosts COSTS = new MessageCosts(0.2, 0, 2);
@@ -120,20 +121,16 @@ public final class KalshiOrderSession implements OrderSession {
     }
 
     @Override
-    public void cancel(VenueOrder child) {
-        cancel(queries.madeAt(child, madeMicros(child)), child.symbol());
-    }
-
-    @Override
     public void cancel(String childId, String symbol, Side side) {
         cancel(children.of(childId), symbol);
     }
 
-    /** A cancel's answer does not give the order's total, so the child's end comes from the stream or from a query. */
+    /** A cancel's answer does not give the order's total, so the child's end comes from the stream or from a query.
+     * A cancel reads nothing itself: the router's next list or query, which its limits count, brings the id. */
     private void cancel(KnownChildren.Known child, String ticker) {
         if (child.orderId == null) {
             child.cancelWhenFound = () -> cancel(child, ticker);
-            queries.locate(child, ticker);
+
             return;
         }
         child.cancelSent = true;

@@ -20,9 +20,12 @@ final class KnownChildren {
     private final Map<String, Known> live = new LinkedHashMap<>();
     private final Map<String, Known> ended = new LinkedHashMap<>();
     private final Map<String, Known> byOrderId = new HashMap<>();
+    private long count;
 
     static final class Known {
         final String childId;
+        /** See {@link KnownChildren#count}. */
+        final long serial;
 
         @Nullable
         String orderId;
@@ -35,14 +38,22 @@ final class KnownChildren {
 
         /** Searches have not found it among the orders from before this time on the venue's clock; 0 if nothing is known. */
         long searchFromMicros;
+        /** If it was not held up on its way, Kalshi had it by this time. 0 if that is not known, or has been searched. */
+        long likelyByMicros;
 
-        private Known(String childId) {
+        private Known(String childId, long serial) {
+            this.serial = serial;
             this.childId = childId;
         }
     }
 
     KnownChildren(String session) {
         prefix = session + ":";
+    }
+
+    /** A child with a higher serial came later, or has been forgotten since. */
+    long count() {
+        return count;
     }
 
     String clientId(String childId) {
@@ -56,7 +67,7 @@ final class KnownChildren {
     Known of(String childId) {
         Known child = ended.get(childId);
         if (child == null) {
-            child = live.computeIfAbsent(childId, Known::new);
+            child = live.computeIfAbsent(childId, id -> new Known(id, ++count));
             trim(live, LIVE_MAX);
         }
         return child;

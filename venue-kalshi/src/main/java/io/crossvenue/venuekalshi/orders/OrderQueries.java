@@ -40,40 +40,32 @@ final class OrderQueries {
         this.groups = groups;
         this.news = news;
         this.router = router;
-        search = new ChildSearch(reads, children);
+        search = new ChildSearch(reads, children, news);
     }
 
     /** Bounds the search for a child that another session sent. The time is the venue's. */
-    KnownChildren.Known madeAt(VenueOrder child, long madeMicros) {
+    private KnownChildren.Known madeAt(VenueOrder child, long madeMicros) {
         KnownChildren.Known known = children.of(child.childId());
         if (known.searchFromMicros == 0) {
-            known.searchFromMicros = madeMicros - CLOCK_MARGIN_MICROS;
+            // Whole minutes, so that children of one age share a scan.
+            known.searchFromMicros = Math.max(0, madeMicros / CLOCK_MARGIN_MICROS - 1) * CLOCK_MARGIN_MICROS;
+            known.likelyByMicros = known.searchFromMicros + 3 * CLOCK_MARGIN_MICROS;
         }
         return known;
     }
 
-    /** Learns the child's id at the venue, if it has one. The router hears nothing. */
-    void locate(KnownChildren.Known child, String ticker) {
-        search.find(child, ticker, failure -> {}, json -> {
-            KalshiOrder order = news.read(json);
-            if (order != null) {
-                news.learn(order);
-            }
-        });
-    }
-
     void ask(VenueOrder child, long madeMicros, long queryId, long afterSize) {
-        long asOfMicros = reads.asOfMicros();
+        long askedMicros = reads.asOfMicros();
         boolean fenced = groups.shutsOut(child);
         Consumer<RestAnswer> failed = answer -> unclear(child, OrderRefusals.trouble(answer));
-        search.find(madeAt(child, madeMicros), child.symbol(), failed, json -> {
+        search.find(madeAt(child, madeMicros), child.symbol(), failed, (json, asOfMicros) -> {
             KalshiOrder order = news.read(json);
             if (json.isMissingNode()) {
                 if (asOfMicros - madeMicros > MISSING_MICROS && children.of(child.childId()).orderId == null) {
                     groups.shutOut(child);
                 }
-                router.report(
-                        new VenueReport.NotFound(child.childId(), reads.nowMicros(), queryId, asOfMicros, fenced));
+                router.report(new VenueReport.NotFound(
+                        child.childId(), reads.nowMicros(), queryId, asOfMicros, fenced && asOfMicros >= askedMicros));
             } else if (order == null) {
                 unclear(child, VenueReport.Trouble.NONE);
             } else if (order.filled() <= afterSize) {
