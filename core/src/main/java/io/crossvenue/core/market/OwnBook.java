@@ -3,6 +3,7 @@ package io.crossvenue.core.market;
 import io.crossvenue.core.market.OwnOrders.Own;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.order.Side;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -167,6 +168,43 @@ public final class OwnBook {
         }
     }
 
+    /** The batch that is being read takes so much off the level. Call it after {@link #queueShowed}. */
+    public void levelFell(VenueBooks feed, Side maker, int price, long fall) {
+        OwnLevel level = restingAt(maker, price);
+        Own first = level == null ? null : firstAtVenue(level);
+        if (level == null || first == null) {
+            return;
+        }
+        long known = claims == null ? 0 : claims.left(maker.opposite(), price);
+        long unexplained = Math.min(level.total(), fall - known - level.places().leastAhead(first.id()));
+        if (unexplained > 0) {
+            feed.afterBatch(() -> level.unreported = level.unreported.plus(unexplained, feed.caughtUpMicros()));
+        }
+    }
+
+    /**
+     * The venue has told of a resting child as of that time. It fills the oldest first, so if that one has not filled whole,
+     * no other has filled at all.
+     */
+    public void toldOfFills(Own resting, long newlyFilled, boolean filledWhole, long asOfMicros) {
+        OwnLevel level = restingAt(resting.side(), resting.price());
+        if (level != null && level.unreported.size() > 0) {
+            boolean oldest = resting.equals(level.first()) || resting.equals(firstAtVenue(level));
+            level.unreported = oldest && !filledWhole && asOfMicros >= level.unreported.lastMicros()
+                    ? UnreportedFills.NONE
+                    : level.unreported.minus(newlyFilled);
+        }
+    }
+
+    private @Nullable Own firstAtVenue(OwnLevel level) {
+        for (Own child : level.children()) {
+            if (level.sizeOf(child) > 0 && (claims == null || !claims.stands(unheard(child)))) {
+                return child;
+            }
+        }
+        return null;
+    }
+
     /** The child has traded, so nothing is queued ahead of it. */
     public void reached(Own resting) {
         OwnLevel level = restingAt(resting.side(), resting.price());
@@ -295,9 +333,16 @@ public final class OwnBook {
         missing().expiresAt(resting, venueMicros);
     }
 
-    /** The first few of the {@link MissingChildren} that a taker with this price would meet. */
+    /** The first few of the {@link MissingChildren} that a taker with this price would meet, and those that can explain {@link UnreportedFills}. */
     public List<Own> missingInTheWay(Side taker, int price) {
-        return missing == null ? List.of() : missing.inTheWay(taker, price);
+        List<Own> children = new ArrayList<>(missing == null ? List.of() : missing.inTheWay(taker, price));
+        for (OwnLevel level : inTheWay(taker, price)) {
+            Own first = level.unreported.size() > 0 ? firstAtVenue(level) : null;
+            if (first != null) {
+                children.add(first);
+            }
+        }
+        return children;
     }
 
     private MissingChildren missing() {
@@ -446,14 +491,20 @@ public final class OwnBook {
         return claims != null && claims.any(taker);
     }
 
-    /** If not, {@link #freeSizeAtMost} is {@link #freeSize}. */
-    public boolean mayHaveDoubts(Side taker) {
-        return doubtedSinceMicros(taker) != Claims.NEVER;
+    /** If not, {@link #freeSizeAtMost} is {@link #freeSize} up to that price. */
+    public boolean mayHaveDoubts(Side taker, int price) {
+        return doubtedSinceMicros(taker, price) != Claims.NEVER;
     }
 
-    /** Since when the oldest doubt has stood, or {@link Long#MAX_VALUE}. */
-    public long doubtedSinceMicros(Side taker) {
-        return claims == null ? Claims.NEVER : claims.doubtedSinceMicros(taker);
+    /** Since when the oldest doubt has stood for a taker with this price, or {@link Long#MAX_VALUE}. */
+    public long doubtedSinceMicros(Side taker, int price) {
+        long sinceMicros = claims == null ? Claims.NEVER : claims.doubtedSinceMicros(taker);
+        if (meets(taker, price)) {
+            for (OwnLevel level : inTheWay(taker, price)) {
+                sinceMicros = Math.min(sinceMicros, level.unreported.firstMicros());
+            }
+        }
+        return sinceMicros;
     }
 
     /** What the claims leave of a level's size. */
@@ -474,20 +525,20 @@ public final class OwnBook {
 
     /** The same as {@link #freeSize}, with all the size that is in doubt.*/
     public long freeSizeAtMost(Side taker, int price, long displayed) {
-        if (claims == null) {
-            return freeSize(taker, price, displayed);
-        }
-        long others = lessOwn(taker, price, displayed);
-        return Math.min(displayed, claims.unclaimedAtMost(taker, price, others));
+        OwnLevel level = restingAt(taker.opposite(), price);
+        long others = lessOwn(taker, price, displayed)
+                + (level == null ? 0 : Math.min(level.total(), level.unreported.size()));
+        return claims == null ? Math.max(0, others) : Math.min(displayed, claims.unclaimedAtMost(taker, price, others));
     }
 
     /** The same. But beside one of the desk's children, doubtful size counts only as far as other firms were seen to have it. */
     public long likelyFreeSize(Side taker, int price, long displayed) {
         long atMost = freeSizeAtMost(taker, price, displayed);
-        return claims == null || restingAt(taker.opposite(), price) == null
-                ? atMost
-                : Math.max(
-                        freeSize(taker, price, displayed), Math.min(atMost, claims.unclaimedAsLastSeen(taker, price)));
+        if (restingAt(taker.opposite(), price) == null) {
+            return atMost;
+        }
+        long lastSeen = claims == null ? 0 : claims.unclaimedAsLastSeen(taker, price);
+        return Math.max(freeSize(taker, price, displayed), Math.min(atMost, lastSeen));
     }
 
     private Claims claims() {

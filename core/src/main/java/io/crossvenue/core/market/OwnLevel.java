@@ -27,6 +27,8 @@ public final class OwnLevel {
     /** Null until a leader needs it. */
     private @Nullable QueuePlaces places;
 
+    UnreportedFills unreported = UnreportedFills.NONE;
+
     private @Nullable LevelLoss loss;
     private int changesSinceLoss;
     private long total;

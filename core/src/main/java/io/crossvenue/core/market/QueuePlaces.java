@@ -71,9 +71,13 @@ final class QueuePlaces {
         leastSinceNewest = others;
     }
 
+    long leastAhead(String childId) {
+        return Math.max(0, places.getOrDefault(childId, UNSEEN).frontOnceLeft - left);
+    }
+
     /** Of the size that other firms now show, the most that can be behind the child. */
     long mostBehind(String childId, long others) {
-        long ahead = places.getOrDefault(childId, UNSEEN).frontOnceLeft - left;
+        long ahead = leastAhead(childId);
         return ahead > 0 ? Math.max(others, othersSize) - ahead : Long.MAX_VALUE;
     }
 

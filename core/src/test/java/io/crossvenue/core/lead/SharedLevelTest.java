@@ -580,6 +580,86 @@ class SharedLevelTest {
         assertThat(pricesOf(buy)).containsExactly(5_000);
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "0, 1, 300, false",
+        "0, 1, 300, true",
+        "50, 1, 300, false",
+        "0, 2, 300, false",
+        "0, 2, 300, true",
+        "0, 1, 0, true"
+    })
+    void colleaguesWhoseFillsAreReportedLateHideNothing(long ahead, int colleagues, long leastShown, boolean asked) {
+        List<String> children = restOffersBehind(ahead, colleagues);
+        long tradedMicros = shard.a.now();
+        show(leastShown);
+        show(300);
+
+        long buy = shard.submit(terms(Side.BUY, 300, 6_500, TimeInForce.IOC));
+        for (String child : children) {
+            shard.waitMillis(100);
+            shard.a.feedCatchesUp();
+            shard.waitMillis(5);
+            long now = shard.a.now();
+            shard.a.says(new VenueReport.Found(
+                    child,
+                    now,
+                    asked ? shard.a.lastQuery() : 0,
+                    asked ? now : tradedMicros,
+                    ChildState.FILLED,
+                    100_00,
+                    List.of(ScriptedVenue.fill(child, 100)),
+                    VenueReport.Trouble.NONE,
+                    ""));
+            shard.waitMillis(5);
+            shard.a.feedCatchesUp();
+        }
+        shard.waitMillis(20);
+
+        assertThat(pricesOf(buy)).containsOnly(5_000);
+        assertThat(shard.order(buy).reserved()).isEqualTo(300_00);
+    }
+
+    @Test
+    void aFallThatTheSizeAheadOfAColleagueExplainsHoldsNobodyUp() {
+        restOffersBehind(100, 1);
+        show(400);
+
+        shard.submit(terms(Side.BUY, 400, 6_500, TimeInForce.IOC));
+
+        assertThat(shard.b.child().sizeHundredths()).isEqualTo(100_00);
+    }
+
+    @Test
+    void oneWordThatAColleagueStillRestsEndsTheDoubt() {
+        restOffersBehind(0, 1);
+        show(300);
+        shard.a.reports(ChildState.WORKING, 0);
+
+        shard.submit(terms(Side.BUY, 300, 6_500, TimeInForce.IOC));
+
+        assertThat(shard.b.child().sizeHundredths()).isEqualTo(100_00);
+    }
+
+    /** Each offers 100 at 0.50 on A, and other firms then add 300. B asks 0.58. */
+    private List<String> restOffersBehind(long ahead, int colleagues) {
+        shard.b.asks(5_800, 1_000);
+        show(ahead);
+        for (int i = 1; i <= colleagues; i++) {
+            shard.submit(on("A", terms(Side.SELL, 100, 5_000, TimeInForce.GTC)));
+            shard.a.reports(ChildState.WORKING, 0);
+            show(ahead + 100L * i);
+        }
+        show(ahead + 100L * colleagues + 300);
+        return shard.a.orders.stream().map(VenueOrder::childId).toList();
+    }
+
+    private void show(long size) {
+        shard.a.asks(5_000, size);
+        shard.a.feedCatchesUp();
+        shard.waitMillis(5);
+    }
+
     @Test
     void aChildIsTheDesksOwnUntilTheFeedHasShownItsEnd() {
         long order = shard.restOnA();

@@ -71,12 +71,17 @@ public final class ChildEffects {
 
     /** Call it after each report about a child that was open, and before {@link #ended}. */
     public void filled(Order order, Child before, Child after, Moment when) {
+        if (!after.intent().resting()) {
+            return;
+        }
+        OwnBook book = bookOf(order, after);
+        Own ours = Liquidity.ownChild(order, after);
+        long size = after.filled() - before.filled();
+        book.toldOfFills(ours, size, after.state() == ChildState.FILLED, when.venueMicros());
         boolean markedAtItsEnd = after.state() == ChildState.FILLED && after.settled();
-        if (after.intent().resting() && after.filled() > before.filled() && !markedAtItsEnd) {
-            long size = after.filled() - before.filled();
-            Own ours = Liquidity.ownChild(order, after);
-            markLeft(bookOf(order, after), ours, size, when, true);
-            bookOf(order, after).reached(ours);
+        if (size > 0 && !markedAtItsEnd) {
+            markLeft(book, ours, size, when, true);
+            book.reached(ours);
         }
     }
 

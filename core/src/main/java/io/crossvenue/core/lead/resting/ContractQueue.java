@@ -229,6 +229,10 @@ public final class ContractQueue implements Book.Watcher {
         }
         ours.expireClaims(book.feed());
         ours.queueShowed(maker, price, sizeBefore);
+        long fall = (book.stale() ? book.staleSide(maker).sizeAt(price) : sizeBefore) - size;
+        if (fall > 0) {
+            ours.levelFell(book.feed(), maker, price, fall);
+        }
         if (level.total() > size) {
             level.eachOver(size, context.liquidity.gateway(book)::suspect);
             book.feed().afterBatch(() -> context.decisions.guard(() -> ours.doubtShortfall(book, maker, price)));

@@ -190,7 +190,7 @@ final class Offers {
             OwnBook ours = liquidity.current(book);
             boolean contested = ours.meets(taker.side(), taker.terms().yesLimit()) && ours.takingSize(taker.side()) > 0;
             if (justBroke(book)
-                    || ((ours.mayHaveDoubts(taker.side()) || contested)
+                    || ((ours.mayHaveDoubts(taker.side(), taker.terms().yesLimit()) || contested)
                             && liquidity.showsWithinLimit(book, taker.terms()))) {
                 return true;
             }
@@ -265,8 +265,11 @@ final class Offers {
         if (doubtedNs == 0) {
             return true;
         }
-        long unsettledMicros =
-                Math.min(book.feed().caughtUpMicros(), liquidity.own(book).doubtedSinceMicros(taker.side()));
+        long unsettledMicros = Math.min(
+                book.feed().caughtUpMicros(),
+                liquidity
+                        .own(book)
+                        .doubtedSinceMicros(taker.side(), taker.terms().yesLimit()));
         return unsettledMicros <= liquidity.gateway(book).firstArrivalMicros() - doubtedNs / 1_000;
     }
 
