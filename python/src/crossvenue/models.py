@@ -102,6 +102,11 @@ class Level:
     own: Decimal
     limit_to_take: Decimal | None
 
+    @property
+    def can_be_taken(self) -> bool:
+        """False for the desk's own size, and for a price that cannot be traded, such as a halted venue's."""
+        return self.size > self.own and self.limit_to_take is not None
+
     @classmethod
     def read(cls, raw: Json) -> Self:
         return cls(
@@ -127,12 +132,12 @@ class Book:
 
     @property
     def outside_bid(self) -> Level | None:
-        """The best bid that is not all the desk's own. A quote that is pegged to it does not chase itself."""
-        return next((level for level in self.bids if level.size > level.own), None)
+        """The best bid that can be taken. A quote that is pegged to it does not chase itself."""
+        return next((level for level in self.bids if level.can_be_taken), None)
 
     @property
     def outside_ask(self) -> Level | None:
-        return next((level for level in self.asks if level.size > level.own), None)
+        return next((level for level in self.asks if level.can_be_taken), None)
 
     @classmethod
     def read(cls, raw: Json) -> Self:
