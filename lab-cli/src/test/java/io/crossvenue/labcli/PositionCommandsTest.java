@@ -66,6 +66,26 @@ class PositionCommandsTest {
     }
 
     @Test
+    void aCloseWithNoPriceAndNoLimitOnDistanceStopsTenCentsPastItsOwnVenues() throws Exception {
+        CLUSTER.setBook("alder", "C5", "0.59 5, 0.02 1000", "0.62 5, 0.97 1000");
+        terminal.await("book C5", "alder 0.62");
+        terminal.ok("admin trader careful");
+
+        terminal.ok("admin adjust careful C5 alder 100 0.25 --id careful-long");
+        assertThat(terminal.refused("close C5 --trader careful")).contains("95 on alder", "close C5 LIMIT");
+        terminal.ok("admin adjust careful C5 alder -195 0.25 --id careful-short");
+        assertThat(terminal.refused("close C5 --trader careful")).contains("-95 on alder");
+        CLUSTER.setBook("alder", "C5", "0.11 5", "");
+        terminal.await("book C5", "0.11");
+        assertThat(terminal.refused("close C5 --trader careful")).contains("no price");
+
+        assertThat(terminal.json("admin orders --trader careful --status filled,cancelled")
+                        .path("orders"))
+                .extracting(order -> order.path("limit").asText())
+                .containsExactly("0.72", "0.49");
+    }
+
+    @Test
     void aPositionOverTheLimitOnSizeClosesInSeveralOrdersAtOnePrice() throws Exception {
         CLUSTER.setBook("alder", "C6", "0.40 120, 0.38 30, 0.33 500", "0.50 500");
         terminal.await("book C6", "alder 0.50");

@@ -8,8 +8,10 @@ import io.crossvenue.core.order.Terms;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
-import java.util.List;
-import java.util.stream.Stream;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -31,7 +33,8 @@ public final class CloseCommand extends OrderCommands.Waiting {
             index = "1",
             arity = "0..1",
             paramLabel = "LIMIT",
-            description = "The worst price of YES, net of fees. Default: any that the limit on distance allows.")
+            description =
+                    "The worst price of YES, net of fees. Default: as far as the limit on distance allows, or with none, 0.10 past the best price where the position is held.")
     @Nullable
     String limit;
 
@@ -49,24 +52,34 @@ public final class CloseCommand extends OrderCommands.Waiting {
     @Override
     protected void run(ApiClient api) throws IOException, InterruptedException {
         Refusal.require(!contract.isEmpty() && !"".equals(trader), "a name is empty");
-        List<BigDecimal> parts = parts(api);
+        Map<String, BigDecimal> parts = parts(api);
         if (parts.isEmpty()) {
             err().println("crossvenue: nothing is held in " + contract);
         }
-        close(api, false, parts.stream());
-        close(api, true, parts.stream().map(BigDecimal::negate));
-        if (!noWait && !parts(api).isEmpty()) {
-            err().println("crossvenue: some of the position is still held; see 'positions'");
+        close(api, false, parts);
+        close(api, true, parts);
+        Map<String, BigDecimal> left = noWait ? Map.of() : parts(api);
+        if (!left.isEmpty()) {
+            err().println(left.entrySet().stream()
+                    .map(part -> part.getValue().toPlainString() + " on " + part.getKey())
+                    .collect(Collectors.joining(", ", "crossvenue: still held: ", ". " + advice())));
             failAfterwards();
         }
     }
 
     /**
-     * Closes the parts that are above 0, in as many orders as the limit on size calls for. All have the first one's price, or
+     * Closes the parts on one side, in as many orders as the limit on size calls for. All have the first one's price, or
      * together they could go further than the limit on distance allows.
      */
-    private void close(ApiClient api, boolean buys, Stream<BigDecimal> parts) throws IOException, InterruptedException {
-        long left = parts.filter(part -> part.signum() > 0)
+    private void close(ApiClient api, boolean buys, Map<String, BigDecimal> parts)
+            throws IOException, InterruptedException {
+        Set<String> venues = parts.keySet().stream()
+                .filter(venue ->
+                        buys == (parts.getOrDefault(venue, BigDecimal.ZERO).signum() < 0))
+                .collect(Collectors.toSet());
+        long left = venues.stream()
+                .map(parts::get)
+                .map(BigDecimal::abs)
                 .reduce(BigDecimal.ZERO, BigDecimal::add)
                 .setScale(0, RoundingMode.CEILING)
                 .longValueExact();
@@ -76,11 +89,17 @@ public final class CloseCommand extends OrderCommands.Waiting {
         TradersLimits limits = new TradersLimits(api, trader);
         long allowed = limits.get("orderSize").longValue();
         long sizeMax = Math.min(allowed == 0 ? left : allowed, Sizes.whole(Terms.SIZE_MAX));
-        BoldestLimit boldest = new BoldestLimit(api, contract, limits.get("distance"));
+        BoldestLimit boldest = new BoldestLimit(api, contract, venues, limits.get("distance"));
         String price = limit;
         for (; left > 0; left -= sizeMax) {
             long size = Math.min(left, sizeMax);
             JsonNode saved = price == null ? submitAtMarket(api, buys, size, boldest) : submit(api, buys, size, price);
+            if (saved == null) {
+                err().println("crossvenue: there is no price at which to " + (buys ? "buy" : "sell") + " on "
+                        + String.join(" or ", venues));
+                failAfterwards();
+                return;
+            }
             JsonNode order = follow(api, saved, OrderCommands::isFinal);
             if (!noWait && order.path("filled").longValue() < size) {
                 return;
@@ -89,20 +108,27 @@ public final class CloseCommand extends OrderCommands.Waiting {
         }
     }
 
-    private JsonNode submitAtMarket(ApiClient api, boolean buys, long size, BoldestLimit boldest)
+    /** Null if there is no price. */
+    private @Nullable JsonNode submitAtMarket(ApiClient api, boolean buys, long size, BoldestLimit boldest)
             throws IOException, InterruptedException {
-        String price = boldest.of(buys);
-        for (int tried = 1; ; tried++) {
+        Optional<String> price = boldest.of(buys);
+        for (int tried = 1; price.isPresent(); tried++) {
             try {
-                return submit(api, buys, size, price);
+                return submit(api, buys, size, price.get());
             } catch (IllegalStateException refused) {
-                String next = boldest.of(buys);
+                Optional<String> next = boldest.of(buys);
                 if (next.equals(price) || tried == PRICES_MAX) {
                     throw refused;
                 }
                 price = next;
             }
         }
+        return null;
+    }
+
+    private String advice() {
+        return "To close that, see 'book %s', and give a price: close %<s LIMIT%s"
+                .formatted(contract, trader == null ? "" : " --trader " + trader);
     }
 
     private JsonNode submit(ApiClient api, boolean buys, long size, String price)
@@ -121,7 +147,7 @@ public final class CloseCommand extends OrderCommands.Waiting {
     }
 
     /** What is held on each venue that has any. */
-    private List<BigDecimal> parts(ApiClient api) throws IOException, InterruptedException {
+    private Map<String, BigDecimal> parts(ApiClient api) throws IOException, InterruptedException {
         String path =
                 trader == null ? "/v1/positions?" : "/v1/admin/positions?trader=" + ApiClient.escape(trader) + "&";
         JsonNode position =
@@ -131,9 +157,9 @@ public final class CloseCommand extends OrderCommands.Waiting {
                     "the position is from before the upgrade, and has no venue until an operator gives it one with 'admin adjust --carried'");
         }
         return position.path("byVenue")
-                .valueStream()
-                .map(JsonNode::decimalValue)
-                .filter(part -> part.signum() != 0)
-                .toList();
+                .propertyStream()
+                .filter(part -> part.getValue().decimalValue().signum() != 0)
+                .collect(Collectors.toMap(
+                        Map.Entry::getKey, part -> part.getValue().decimalValue()));
     }
 }
