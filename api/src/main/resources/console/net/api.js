@@ -80,6 +80,21 @@ export async function get(path, query = {}) {
   return (await attempt("GET", search ? `${path}?${search}` : path)).body;
 }
 
+/** A read that outlasts a failover. @param {string} path @param {Record<string, string>} [query] */
+export async function getPatiently(path, query) {
+  for (const giveUpAt = Date.now() + REPEAT_FOR_MS; ; await pause()) {
+    try {
+      return await get(path, query);
+    } catch (error) {
+      const { judged, status } = /** @type {ApiError} */ (error);
+      if (judged || status === 401 || Date.now() > giveUpAt) throw error;
+    }
+  }
+}
+
+/** Waits as long as is due between two attempts. */
+export const pause = () => new Promise((resolve) => setTimeout(resolve, REPEAT_EVERY_MS));
+
 /**
  * The headers of a change that the user has just decided on. With them, no router applies it over a later change.
  * @param {string | null} [seen] the desk's revision that the user was looking at
@@ -117,7 +132,7 @@ export async function deliver(method, path, body, { inDoubt = false, seen, onRep
       if (error.judged && !body?.enterBy) break;
     }
     onRepeat?.();
-    await new Promise((resolve) => setTimeout(resolve, REPEAT_EVERY_MS));
+    await pause();
   }
   throw new ApiError(NO_ANSWER, `no router confirmed this, so it may or may not have been saved${refusal}`);
 }

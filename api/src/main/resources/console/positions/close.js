@@ -1,59 +1,99 @@
-import { deliver, ENTER_WITHIN_MS, get, newId } from "../net/api.js";
-import { routers } from "../net/routers.js";
-import { ask, field } from "../ui/dialog.js";
-import { tag } from "../ui/dom.js";
-import { count, price } from "../ui/format.js";
-import { venueParts } from "./columns.js";
+import { get, getPatiently, path, pause } from "../net/api.js";
+import { LIMIT_RULE } from "../trade/figures.js";
+import { ask, field, Retype } from "../ui/dialog.js";
+import { element, fill, say, tag } from "../ui/dom.js";
+import { markFresh, markStale } from "../ui/stale.js";
+import { limitsOf, sendCloses } from "./close-orders.js";
+import { CloseSide, sum } from "./close-side.js";
+import { signed, venueParts } from "./columns.js";
 
-/** The most contracts that one order may have. A trader's own limit comes before the desk's. @param {string} [trader] */
-async function orderSizeMax(trader) {
-  const levels = trader
-    ? [
-        (await get("/v1/admin/traders")).traders.find((/** @type {{name: string}} */ each) => each.name === trader)?.limits,
-        await get("/v1/admin/limits"),
-      ]
-    : [(await get("/v1/me")).limits];
-  return levels.map((limits) => Number(limits?.orderSize)).find((size) => size > 0) ?? Infinity;
-}
+const STALE_AFTER_MS = 1500;
 
 /**
- * Sends immediate reduce-only orders for each side that is held on some venue, as many as the limit on size calls for.
- * Confirming twice is safe, since later orders can only close what earlier ones have left.
+ * Asks for the limits at which to close a position, and follows it and its book meanwhile. The dialog stays until nothing is held.
  * @param {import("./columns.js").Position} position
  * @param {() => void} onSent
  * @param {string} [trader] whose it is, if an operator closes it
  */
 export function askToClose(position, onSent, trader) {
-  const { contract, byVenue, mark } = position;
-  const held = (/** @type {number} */ sign) => Object.values(byVenue).reduce((sum, size) => sum + Math.max(0, sign * size), 0);
-  const legs = [
-    { side: "sell", size: Math.ceil(held(1)), worst: "Lowest" },
-    { side: "buy", size: Math.ceil(held(-1)), worst: "Highest" },
-  ].filter(({ size }) => size > 0);
-  ask({
+  const { contract } = position;
+  const both = [new CloseSide("sell"), new CloseSide("buy")];
+  const sides = () => both.filter(({ size }) => size > 0);
+  const [parts, fields] = [tag("p"), tag("div")];
+  const warning = element("p.notice.warn", { role: "alert" });
+  let book = { bids: [], asks: [] };
+  let warned = false;
+
+  function draw() {
+    for (const side of both) {
+      side.follow(position.byVenue, book);
+      side.draw();
+      // A field that stays must not be moved, or it would lose the focus.
+      if (!side.size) side.node.remove();
+      else if (!side.node.parentNode) fields.append(side.node);
+    }
+    fill(parts, sides().length ? venueParts(position) : "Nothing is held on any venue.");
+    const before = sum(Object.values(position.byVenue));
+    const after = sum([before, ...sides().map(({ sign, wouldClose }) => sign * wouldClose)]);
+    const lopsided = sides().every(({ limit }) => limit) && (Math.abs(after) > Math.abs(before) || after * before < 0);
+    const warnings = [...sides().map((side) => side.warning), lopsided ? `The sides would close unevenly, and leave ${signed(after)} YES.` : ""];
+    say(warning, warnings.join(" ").trim());
+  }
+
+  async function look(read = get) {
+    const [page, shown] = await Promise.all([
+      trader ? read("/v1/admin/positions", { trader, contract }) : read("/v1/positions", { contract }),
+      read(path`/v1/books/${contract}`, { depth: "100" }),
+    ]);
+    [position, book] = [page.positions[0] ?? { byVenue: {} }, shown];
+    draw();
+  }
+
+  async function follow() {
+    for (; dialog.open; await pause()) {
+      const slow = setTimeout(markStale, STALE_AFTER_MS, dialog);
+      await look().then(
+        () => markFresh(dialog),
+        () => markStale(dialog),
+      );
+      clearTimeout(slow);
+    }
+  }
+
+  draw();
+  fields.addEventListener("input", () => {
+    warned = false;
+    draw();
+  });
+  const dialog = ask({
     title: `Close ${trader ? `${trader}'s` : "your"} position in ${contract}?`,
-    content: [
-      tag("p", venueParts(position)),
-      ...legs.map(({ side, size, worst }) =>
-        field(`${worst} price to ${side} ${count(size)} YES, net of fees`, { name: side, inputmode: "decimal", required: true }),
-      ),
-      tag("p.faint", `${mark ? `The mark is ${price(mark)}. ` : ""}What cannot trade at once stays in your position.`),
-    ],
+    content: [parts, fields, warning],
     verb: "Close position",
-    action: async (fields, onRepeat) => {
-      const sizeMax = await orderSizeMax(trader);
-      for (const { side, size: whole } of legs) {
-        const limit = String(fields.get(side)).trim();
-        for (let left = whole; left > 0; left -= sizeMax) {
-          const enterBy = new Date(routers.now() + ENTER_WITHIN_MS).toISOString();
-          const size = Math.min(left, sizeMax);
-          const order = { clientOrderId: newId(), contract, side, size, limit, timeInForce: "ioc", reduceOnly: true, enterBy };
-          await deliver("POST", trader ? `/v1/admin/traders/${encodeURIComponent(trader)}/orders` : "/v1/orders", order, { onRepeat });
-        }
+    action: async (_, onRepeat) => {
+      const asked = sides();
+      const orders = asked.map(({ side, size, limit }) => ({ side, size, limit }));
+      const mistyped = asked.find(({ limit }) => !limit);
+      if (mistyped) throw new Retype(mistyped.input, LIMIT_RULE);
+      const [allowed] = await Promise.all([limitsOf(trader), look(getPatiently)]).catch(({ message }) => {
+        throw new Error(`Nothing was sent: ${message}`);
+      });
+      // The router would refuse it too, but only after the other side had traded.
+      const tooFar = asked.length > 1 && asked.find((side) => side.reachesPast(allowed("distance")));
+      if (tooFar) throw new Retype(tooFar.input, `Nothing was sent: this limit is over ${allowed("distance")} from the market.`);
+      // The warning puts the focus in a limit, so a doubled Enter does not confirm it.
+      if (warning.textContent && asked.length && (!warned || document.activeElement instanceof HTMLInputElement)) {
+        warned = true;
+        throw new Retype((asked.find((side) => side.warning) ?? asked[0]).input, "Not sent yet. Use the button to go ahead, or type another limit.");
       }
-      onSent();
+      warned = false;
+      const report = await sendCloses(contract, orders, { sizeMax: allowed("orderSize"), trader, onRepeat }).finally(onSent);
+      await look(getPatiently).catch(() => {
+        throw new Error(report);
+      });
+      if (sides().length) throw new Retype(sides()[0].input, `${report} What is shown above is still held.`);
     },
   });
+  follow();
 }
 
 /** Asks an operator whose position to close, and then for the price. @param {() => void} onSent */
@@ -64,7 +104,7 @@ export function askToCloseForTrader(onSent) {
     verb: "Show position",
     action: async (fields) => {
       const [trader, contract] = [String(fields.get("trader")), String(fields.get("contract"))];
-      const [position] = (await get("/v1/admin/positions", { trader, contract })).positions;
+      const [position] = (await getPatiently("/v1/admin/positions", { trader, contract })).positions;
       if (!Object.values(position?.byVenue ?? {}).some(Boolean)) throw new Error(`${trader} holds none of ${contract} on any venue.`);
       askToClose(position, onSent, trader);
     },

@@ -1,0 +1,77 @@
+import { parseLimit } from "../trade/figures.js";
+import { isAnyPrice } from "../trade/words.js";
+import { element, say, tag } from "../ui/dom.js";
+import { count, micros, price } from "../ui/format.js";
+
+/** @typedef {{venue: string, price: string, netPrice: string, limitToTake: string | null, size: number, own: number}} Level */
+
+/** Sizes have two decimals, which a sum of floats would blur. @param {number[]} sizes */
+export const sum = (sizes) => Math.round(100 * sizes.reduce((all, size) => all + size, 0)) / 100;
+
+/** The sale or the purchase in a Close dialog: its limit, and what the book would give at that limit. */
+export class CloseSide {
+  /** What it has to close on each venue. @type {[string, number][]} */
+  #parts = [];
+  /** Other firms' levels that can be traded, on any venue. @type {Level[]} */
+  #levels = [];
+  #label = tag("span");
+  #preview = tag("p.faint");
+
+  /** @param {"sell" | "buy"} side */
+  constructor(side) {
+    this.side = side;
+    this.sign = side === "buy" ? 1 : -1;
+    this.input = /** @type {HTMLInputElement} */ (element("input", { name: side, inputmode: "decimal" }));
+    this.node = tag("div", tag("label.field", this.#label, this.input), this.#preview);
+  }
+
+  get size() {
+    return sum(this.#parts.map(([, size]) => size));
+  }
+
+  /** "" unless a valid one has been typed. */
+  get limit() {
+    return parseLimit(this.input.value, this.side);
+  }
+
+  get warning() {
+    return this.limit && isAnyPrice(this.limit) ? `A limit of ${this.limit} ${this.side}s at any price.` : "";
+  }
+
+  get wouldClose() {
+    return sum(this.#taken().map(({ size }) => size));
+  }
+
+  /** Whether the limit reaches further than this past the best price. @param {number} distance */
+  reachesPast(distance) {
+    return this.#levels.some((level) => this.sign * (micros(this.limit) - micros(level.price)) > micros(String(distance)));
+  }
+
+  /** @param {Record<string, number>} byVenue @param {{bids: Level[], asks: Level[]}} book */
+  follow(byVenue, { bids, asks }) {
+    this.#parts = Object.entries(byVenue).flatMap(([venue, size]) => (this.sign * size < 0 ? [[venue, Math.abs(size)]] : []));
+    this.#levels = (this.side === "buy" ? asks : bids).filter(({ size, own, limitToTake }) => size > own && limitToTake !== null);
+  }
+
+  draw() {
+    const [worst, other] = this.side === "buy" ? ["Highest", "selling"] : ["Lowest", "buying"];
+    const total = this.#taken().reduce((all, { size, netPrice }) => all + size * Number(netPrice), 0);
+    const at = this.limit ? `At ${price(this.limit)}, the same as ${other} NO at ${price(String(1 - Number(this.limit)))}` : "At any price";
+    const average = this.wouldClose ? `, at about ${price(String(total / this.wouldClose))} net` : "";
+    const best = this.#levels.find(({ venue }) => this.#parts.some(([held]) => held === venue));
+    const first = best ? `The best on ${best.venue} needs a limit of ${price(best.limitToTake)}.` : "No venue where this is held has a price.";
+    say(this.#label, `${worst} price to ${this.side} ${count(this.size)} YES, net of fees`);
+    say(this.#preview, `${first} ${at}, ${count(this.wouldClose)} of ${count(this.size)} would close${average}.`);
+  }
+
+  #taken() {
+    const left = new Map(this.#parts);
+    return this.#levels
+      .filter(({ limitToTake }) => !this.limit || this.sign * (micros(this.limit) - micros(limitToTake ?? "")) >= 0)
+      .map(({ venue, size, own, netPrice }) => {
+        const taken = Math.min(size - own, left.get(venue) ?? 0);
+        left.set(venue, (left.get(venue) ?? 0) - taken);
+        return { size: taken, netPrice };
+      });
+  }
+}

@@ -1,0 +1,96 @@
+package io.crossvenue.labcli.console;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossvenue.labcli.Terminal;
+import io.crossvenue.labcli.TestCluster;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.openqa.selenium.Keys;
+
+@InBrowser
+class ClosePositionTest extends ConsoleFixture {
+    @RegisterExtension
+    static final TestCluster CLUSTER = new TestCluster();
+
+    private final Terminal terminal = new Terminal(CLUSTER);
+
+    ClosePositionTest() {
+        super(CLUSTER);
+    }
+
+    @Test
+    void itShowsWhatWouldCloseWhereThePositionIsHeldAndSaysWhatDid() throws Exception {
+        CLUSTER.setBook("birch", "C0", "0.48 500", "");
+        open(0, "C0", "0.40 30, 0.20 50", "", "alder 100");
+        browser.sees("dialog", "alder", "80 of 100 would close");
+        assertThat(browser.texts("dialog").toString()).doesNotContain("birch");
+
+        browser.type("dialog [name=sell]", "0.45", Keys.ENTER);
+        browser.sees("dialog .problem", "Nothing traded");
+        browser.press("0.35");
+        browser.sees("dialog", "30 of 100 would close");
+        browser.press(Keys.ENTER);
+
+        browser.sees("dialog", "Closed 30 of 100", "to sell 70 YES");
+    }
+
+    @Test
+    void enterAloneNeverClosesAtAnyPrice() throws Exception {
+        open(1, "C1", "0.40 50, 0.02 1000", "", "alder 100");
+
+        browser.type("dialog [name=sell]", "0", Keys.ENTER, Keys.ENTER);
+        browser.sees("dialog", "sells at any price", "Not sent yet");
+        assertThat(savedOrders(1)).isEmpty();
+        browser.click("dialog button[type=submit]");
+
+        browser.seesNo("dialog");
+        assertThat(savedOrders(1).at("/0/filled").asInt()).isEqualTo(100);
+    }
+
+    @Test
+    void neitherSideGoesWhileTheOtherWouldBeRefused() throws Exception {
+        terminal.ok("admin limits --trader T2 --distance 0.10");
+        CLUSTER.setBook("birch", "C2", "", "0.50 500");
+        open(2, "C2", "0.40 500", "0.52 500", "alder 100", "birch -100");
+
+        browser.type("dialog [name=sell]", "0.35");
+        browser.type("dialog [name=buy]", "60", Keys.ENTER);
+        browser.sees("dialog .problem", "Limit is in dollars");
+        browser.press("0.90", Keys.ENTER);
+        browser.sees("dialog .problem", "market");
+
+        browser.sees("dialog", "selling NO at 0.1000");
+        assertThat(savedOrders(2)).isEmpty();
+    }
+
+    @Test
+    void itFollowsThePositionAndOutlastsFailedReads() throws Exception {
+        open(3, "C3", "0.40 500", "", "alder 100");
+        terminal.ok("admin adjust T3 C3 alder 50 0.40 --id more");
+        browser.sees("dialog", "to sell 150 YES");
+        browser.run("""
+                const real = fetch;
+                let failures = 3;
+                window.fetch = (url, options) => url.endsWith("/v1/me") && failures-- > 0 ? Promise.reject(new Error("lost")) : real(url, options);
+                """);
+
+        browser.type("dialog [name=sell]", "0.35", Keys.ENTER);
+
+        browser.seesNo("dialog");
+        assertThat(savedOrders(3))
+                .extracting(order -> order.path("filled").asInt())
+                .containsExactly(150);
+    }
+
+    private void open(int trader, String contract, String bids, String asks, String... parts) throws Exception {
+        CLUSTER.setBook("alder", contract, bids, asks);
+        terminal.await("book " + contract, "alder");
+        for (String part : parts) {
+            terminal.ok(
+                    "admin adjust T%d %s %s 0.40 --id %s".formatted(trader, contract, part, contract + part.charAt(0)));
+        }
+        browser.signIn(url(0) + "/#positions", CLUSTER.key(trader));
+        browser.click("#own-positions tbody button");
+    }
+}
