@@ -3,6 +3,8 @@ package io.crossvenue.lab.history;
 import static io.crossvenue.lab.history.Routers.RESTING;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossvenue.core.desk.Desk;
+import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.ledger.OrderEdit;
 import io.crossvenue.core.ledger.ShardCommand;
@@ -12,6 +14,7 @@ import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.Stop;
 import io.crossvenue.router.RouterEvent;
+import io.crossvenue.router.front.Front;
 import io.crossvenue.router.shard.replica.Shard;
 import java.lang.reflect.Field;
 import java.util.List;
@@ -41,6 +44,30 @@ class StateCheckTest {
                 .allMatch(node ->
                         ledgerOf(node).orders().byNumber(resting.number()).stop() == null);
         assertThat(routers.trade("afterwards", 5).filled()).isEqualTo(5_00);
+    }
+
+    @Test
+    void noRouterKeepsADeskThatCameFromAReplicaWhichDiffers() throws ReflectiveOperationException {
+        Limits right = routers.ask(Front::confirmDesk).limits();
+        Field limits = Desk.class.getDeclaredField("limits");
+        limits.setAccessible(true);
+        Limits wrong = new Limits(1_118_577, 0, 0, 0, 0, 0);
+        Routers.Node odd = routers.follower();
+        for (Routers.Node node : routers.nodes) {
+            limits.set(field(field(node.router, "desk"), "desk"), wrong);
+            assertThat(routers.result(node.send(Front::confirmDesk)).limits()).isEqualTo(wrong);
+        }
+        limits.set(ledgerOf(odd).desk(), wrong);
+        shardOf(odd).restore(shardOf(odd).snapshot().get());
+
+        routers.await(() -> routers.count(RouterEvent.STATE_DIFFERED) > 0);
+        routers.awaitReady();
+        routers.runFor(2_000);
+
+        assertThat(routers.nodes)
+                .extracting(
+                        node -> routers.result(node.send(Front::confirmDesk)).limits())
+                .containsOnly(right);
     }
 
     @Test

@@ -16,6 +16,12 @@ public sealed interface DeskNews {
     /** From the router. The replica answers once it has something else. */
     record Has(DeskVersion version) implements DeskNews {}
 
+    /** The same, from a router that doubts its copy. The replica sends its whole desk, even if that has this version too. */
+    record Doubts(DeskVersion version) implements DeskNews {}
+
+    /** From a replica, out of turn. Its state differs from a majority's, so any desk that it has sent may be wrong. */
+    record Disowned() implements DeskNews {}
+
     /** From the router, which wants the next {@link Slice}. */
     record More() implements DeskNews {}
 

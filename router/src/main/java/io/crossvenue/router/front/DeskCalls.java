@@ -11,6 +11,7 @@ import io.crossvenue.core.desk.DeskChanges;
 import io.crossvenue.core.desk.DeskStop;
 import io.crossvenue.core.desk.DeskVersion;
 import io.crossvenue.core.desk.Revision;
+import io.crossvenue.core.desk.Trader;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.router.Codec;
 import io.crossvenue.router.call.Call;
@@ -19,6 +20,7 @@ import io.crossvenue.router.call.Notice;
 import io.crossvenue.router.call.Timing;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -101,14 +103,20 @@ final class DeskCalls {
             return leaders.call(0, by, new Call.Revise(token, change), timing);
         }
         List<DeskChange> slices = DeskChanges.slices(change);
+        Trader author = view.desk().trader(by);
         CompletableFuture<Notice.DeskAt> last =
                 leaders.call(0, by, new Call.StageDesk(token, 0, slices.get(0)), timing);
         for (int index = 1; index < slices.size(); index++) {
             Call next = new Call.StageDesk(token, index, slices.get(index));
             last = last.thenCompose(staged -> leaders.call(0, by, next));
         }
-        return last.thenCompose(staged ->
-                leaders.call(0, by, new Call.Revise(token, new DeskChange.Staged(slices.size())), timing.ageless()));
+        return last.thenCompose(staged -> {
+            // The leader looks only for changes to the author's keys of which this router has not heard.
+            if (!Objects.equals(author, view.desk().trader(by))) {
+                throw new Refusal(Kind.UNAVAILABLE, "your keys, role or limits changed while this was being saved");
+            }
+            return leaders.call(0, by, new Call.Revise(token, new DeskChange.Staged(slices.size())), timing.ageless());
+        });
     }
 
     /** Every repeat of one decision has the same token, at any router, so it is saved only once. */

@@ -63,7 +63,7 @@ final class DeskView {
 
     /** The router's copy has changed. */
     void heard(Desk newer) {
-        if (!newer.version().equals(desk.version())) {
+        if (newer.revision() > 0) {
             show(newer.under(desk.stops()));
         }
     }

@@ -39,6 +39,9 @@ final class DeskFollower {
 
     private Desk desk = Desk.EMPTY;
 
+    /** The copy may have come from a replica that has diverged. A version names the revisions, and cannot show that. */
+    private boolean doubted;
+
     DeskFollower(Loop loop, BiConsumer<String, DeskChange> reviser) {
         this.loop = loop;
         this.reviser = reviser;
@@ -55,7 +58,7 @@ final class DeskFollower {
 
     /** Exchanges newer revisions with the other routers, so that they reach a shard which was away while shard 0 is down. */
     void share(Peers peers, int self) {
-        DeskSource own = new DeskSource(loop, DeskNews.COPY, () -> desk, () -> true);
+        DeskSource own = new DeskSource(loop, DeskNews.COPY, () -> desk, () -> !doubted);
         listen(newer -> own.publish());
         String service = DeskNews.service(DeskNews.COPY);
         peers.serve(service, loop, () -> source(DeskNews.COPY));
@@ -86,7 +89,13 @@ final class DeskFollower {
 
         /** Shard 0 may have lost what another shard has sent. It is not this router's turn to speak, except on a new link. */
         void tellOf(Desk newer) {
-            if (current != null && told.revision() < newer.revision() && slices.isEmpty()) {
+            if (told.revision() < newer.revision() && slices.isEmpty()) {
+                relink();
+            }
+        }
+
+        void relink() {
+            if (current != null) {
                 current.close();
             }
         }
@@ -106,7 +115,11 @@ final class DeskFollower {
 
         @Override
         protected void received(Link link, DeskNews news) {
-            if (news instanceof DeskNews.Next next && next.parent().equals(desk.version())) {
+            if (news instanceof DeskNews.Disowned) {
+                doubted = true;
+                link.close();
+                List.copyOf(ofShard0).forEach(Source::relink);
+            } else if (news instanceof DeskNews.Next next && next.parent().equals(desk.version())) {
                 adopt(desk.after(next.revision()), shard);
                 ask(link);
             } else if (news instanceof DeskNews.Slice slice && slice.had().equals(desk.version())) {
@@ -132,6 +145,7 @@ final class DeskFollower {
         private void compare(Link link, Desk theirs) {
             slices.clear();
             if (theirs.past().supersedes(desk.version())) {
+                doubted &= shard == DeskNews.COPY;
                 adopt(theirs, shard);
                 ask(link);
             } else if (shard != 0) {
@@ -149,13 +163,16 @@ final class DeskFollower {
 
         /** By now this may be an old link, so the slices, which may be those of a new one, are left alone. */
         private void askAgain(Link link) {
-            link.send(Codec.encode(new DeskNews.Has(desk.version())));
+            link.send(Codec.encode(
+                    doubted && shard != DeskNews.COPY
+                            ? new DeskNews.Doubts(desk.version())
+                            : new DeskNews.Has(desk.version())));
         }
 
         private void ask(Link link) {
             slices.clear();
             told = desk.version();
-            link.send(Codec.encode(new DeskNews.Has(told)));
+            askAgain(link);
         }
     }
 }

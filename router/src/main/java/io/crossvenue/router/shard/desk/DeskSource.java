@@ -35,6 +35,7 @@ public final class DeskSource {
     private final BooleanSupplier leads;
 
     private final Set<Reader> readers = new LinkedHashSet<>();
+    private final Set<Link> links = new LinkedHashSet<>();
     private boolean due;
 
     public DeskSource(Loop loop, int shard, Supplier<Desk> desk, BooleanSupplier leads) {
@@ -59,6 +60,11 @@ public final class DeskSource {
         List.copyOf(readers).forEach(Reader::offer);
     }
 
+    /** Has every router replace its copy. This replica's desk must be empty from now until it has recovered. */
+    public void disown() {
+        List.copyOf(links).forEach(link -> link.send(Codec.encode(new DeskNews.Disowned())));
+    }
+
     public Link.Handler accept() {
         return new Reader();
     }
@@ -66,6 +72,7 @@ public final class DeskSource {
     private final class Reader extends Inbox<DeskNews> {
         private final Deque<DeskChange> slices = new ArrayDeque<>();
         private DeskVersion has = DeskVersion.NONE;
+        private boolean doubts;
 
         /** Null unless the router waits for news. */
         private @Nullable Link waiting;
@@ -77,15 +84,15 @@ public final class DeskSource {
         @Override
         protected void linked(Link link) {
             readers.add(this);
+            links.add(link);
         }
 
         @Override
         protected void received(Link link, DeskNews news) {
             if (news instanceof DeskNews.Has told) {
-                has = told.version();
-                slices.clear();
-                waiting = link;
-                offer();
+                await(link, told.version(), false);
+            } else if (news instanceof DeskNews.Doubts told) {
+                await(link, told.version(), true);
             } else if (!slices.isEmpty()) {
                 sendSlice(link);
             }
@@ -94,8 +101,17 @@ public final class DeskSource {
         @Override
         protected void unlinked(Link link) {
             readers.remove(this);
+            links.remove(link);
             waiting = null;
             slices.clear();
+        }
+
+        private void await(Link link, DeskVersion version, boolean doubted) {
+            has = version;
+            doubts = doubted;
+            slices.clear();
+            waiting = link;
+            offer();
         }
 
         void offer() {
@@ -103,12 +119,12 @@ public final class DeskSource {
             Link link = waiting;
             if (link == null
                     || own.revision() == 0
-                    || own.version().equals(has)
+                    || (own.version().equals(has) && !doubts)
                     || !mayAnswer(own.past().supersedes(has))) {
                 return;
             }
             waiting = null;
-            Revision next = own.past().nextFor(has);
+            Revision next = doubts ? null : own.past().nextFor(has);
             if (next != null) {
                 link.send(Codec.encode(new DeskNews.Next(has, next)));
             } else {

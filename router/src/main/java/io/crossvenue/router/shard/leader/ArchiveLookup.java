@@ -77,7 +77,12 @@ public final class ArchiveLookup {
                 refusal -> term.guard(() -> failed.accept(refusal)));
     }
 
-    /** A refusal waits like any answer, since it may rest on something not yet committed. */
+    /** Throws a {@link Refusal} if the key's revocation is in the log, committed or not. Whatever has waited must ask again. */
+    void checkKey(Caller caller) {
+        caller.checkKey(term.leader.ahead().desk());
+    }
+
+    /** Works for a caller whose key still holds. A refusal waits like any answer, since it may rest on something not yet committed. */
     public void orRefuse(Caller caller, Runnable work) {
         term.guard(() -> attempt(caller, work));
     }
@@ -85,6 +90,7 @@ public final class ArchiveLookup {
     private void attempt(Caller caller, Runnable work) {
         long progress = term.leader.ahead().progress();
         try {
+            checkKey(caller);
             work.run();
         } catch (Refusal refusal) {
             term.whenCommitted(() -> caller.refuse(refusal));

@@ -102,7 +102,7 @@ public final class Shard implements StateMachine {
         archive.restored(0);
         market = new Market(ids.shard(), context.settings().membership().shards());
         feeds = routerFeeds.join(loop, market);
-        deskSource = new DeskSource(loop, ids.shard(), () -> ledger.desk(), () -> service != null);
+        deskSource = new DeskSource(loop, ids.shard(), this::soundDesk, () -> service != null);
         reach = new VenueReach(
                 loop,
                 context.settings().membership(),
@@ -137,7 +137,7 @@ public final class Shard implements StateMachine {
         fronts = new FrontLinks(loop, sliced, this::role, () -> service, reads);
         replica = replication.join(ids.shard(), loop, this);
         deskCatchUp = new DeskCatchUp(context, loop, ids.shard(), new Standing());
-        check = new StateCheck(context, loop, replica, archive, replication.peers(), ledger);
+        check = new StateCheck(context, loop, replica, archive, replication.peers(), deskSource, ledger);
         replication
                 .peers()
                 .serve(
@@ -348,6 +348,10 @@ public final class Shard implements StateMachine {
                 stopLeading();
             }
         }
+    }
+
+    private Desk soundDesk() {
+        return check.diverged() ? Desk.EMPTY : ledger.desk();
     }
 
     private void followDesk() {

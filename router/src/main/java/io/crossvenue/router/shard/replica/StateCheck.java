@@ -15,6 +15,7 @@ import io.crossvenue.router.Codec;
 import io.crossvenue.router.RouterEvent;
 import io.crossvenue.router.archive.Archive;
 import io.crossvenue.router.call.Inbox;
+import io.crossvenue.router.shard.desk.DeskSource;
 import io.crossvenue.router.shard.leader.RouterContext;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -47,6 +48,7 @@ final class StateCheck {
     private final Loop loop;
     private final Replica replica;
     private final Archive archive;
+    private final DeskSource deskSource;
     private final int shard;
     private final CurrentPlacement placement;
     private final Executor worker;
@@ -61,6 +63,7 @@ final class StateCheck {
     private long indexAtTick;
     private boolean hashing;
     private boolean warned;
+    private boolean diverged;
 
     /**
      * The hash of a replica's ledger once it had applied this index.
@@ -70,7 +73,15 @@ final class StateCheck {
      */
     record Point(long index, long hash, long endedSum, long firstIndex) {}
 
-    StateCheck(RouterContext context, Loop loop, Replica replica, Archive archive, Peers peers, Ledger ledger) {
+    StateCheck(
+            RouterContext context,
+            Loop loop,
+            Replica replica,
+            Archive archive,
+            Peers peers,
+            DeskSource deskSource,
+            Ledger ledger) {
+        this.deskSource = deskSource;
         this.context = context;
         this.loop = loop;
         this.replica = replica;
@@ -86,8 +97,14 @@ final class StateCheck {
         loop.schedule(IDLE_NS, this::tick);
     }
 
+    /** Whether the ledger is known to be wrong. */
+    boolean diverged() {
+        return diverged;
+    }
+
     void restored(Ledger restored) {
         ledger = restored;
+        diverged = false;
         hash = new StateHash();
         own.clear();
         endedSum = 0;
@@ -161,6 +178,8 @@ final class StateCheck {
             LOG.error("ALERT on shard {}: this replica's state differs from a majority's at index {}", shard, index);
             context.host().count(RouterEvent.STATE_DIFFERED);
             restored(ledger); // Nothing that was measured so far may start a second recovery.
+            diverged = true;
+            deskSource.disown();
             archive.distrust();
             replica.rebuild("its state differs from that of a majority");
         } else if (!(inLedger.isEmpty() && inArchive.isEmpty()) && !warned) {
