@@ -52,6 +52,7 @@ public enum RefusalCode {
     OUTCOME_UNKNOWN(Kind.OUTCOME_UNKNOWN),
     PARTLY_SAVED(Kind.OUTCOME_UNKNOWN),
     LOST(Kind.FORGOTTEN),
+    NOT_KEPT(Kind.FORGOTTEN),
     MAY_BE_LOST(Kind.MAY_BE_LOST);
 
     private final Kind kind;

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossvenue.core.Refusal;
+import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.desk.Limits;
@@ -116,6 +117,11 @@ class FinishedOrdersTest {
         assertThat(routers.count(ArchiveEvent.LOSS_ACCEPTED)).isOne();
         assertThatThrownBy(() -> routers.ask(front -> front.submit(key("o1"), buy(1))))
                 .hasMessageContaining("which the cluster has lost");
+        assertThatThrownBy(() -> routers.ask(front ->
+                        front.order(Routers.ANN, new OrderRef.ById(traded.get(0).id()))))
+                .rootCause()
+                .as("positions count its fills, so they must not be booked as lost")
+                .hasFieldOrPropertyWithValue("code", RefusalCode.NOT_KEPT);
         assertThatThrownBy(() -> routers.ask(front -> front.submit(key("new"), buy(1))))
                 .hasMessageContaining("kill switch");
         assertThat(routers.ask(front -> front.health(0)).lostHistory()).contains("in no archive");

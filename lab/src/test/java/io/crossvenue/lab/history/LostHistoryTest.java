@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.Refusal.Kind;
+import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.order.FixOrigin;
@@ -230,6 +231,9 @@ class LostHistoryTest {
         acceptTheLoss();
 
         assertReadAndCancelGet(new OrderRef.ById(forgotten.id()), Kind.FORGOTTEN);
+        assertThatThrownBy(() -> routers.ask(front -> front.order(Routers.ANN, new OrderRef.ById(forgotten.id()))))
+                .rootCause()
+                .hasFieldOrPropertyWithValue("code", RefusalCode.LOST);
         assertReadAndCancelGet(new OrderRef.ByKey(forgotten.key()), Kind.FORGOTTEN);
         assertReadAndCancelGet(new OrderRef.ByKey(key("never sent")), Kind.NOT_FOUND);
     }

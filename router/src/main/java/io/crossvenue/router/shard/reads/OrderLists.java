@@ -57,14 +57,14 @@ final class OrderLists {
 
     void get(Caller caller, Call.Get call) {
         OrderSearch search = new OrderSearch(committed.ids(), call.owner(), call.order());
-        Consumer<Optional<Order>> answer = stored -> caller.tell(new Notice.One(
+        Consumer<OrderSearch.Archived> answer = stored -> caller.tell(new Notice.One(
                 caller.id(),
                 search.result(committed.find(search), stored, committed.history(), keptSinceMicros.getAsLong()),
                 false));
         if (committed.find(search) != null) {
-            answer.accept(Optional.empty());
+            answer.accept(new OrderSearch.Archived(Optional.empty(), false));
         } else {
-            archive.read(caller, search::stored, answer);
+            archive.read(caller, search::archived, answer);
         }
     }
 

@@ -1,6 +1,7 @@
 package io.crossvenue.router.shard.reads;
 
 import io.crossvenue.core.Refusal;
+import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.history.History;
 import io.crossvenue.core.ledger.OrderTable;
 import io.crossvenue.core.order.Order;
@@ -27,17 +28,29 @@ public record OrderSearch(OrderIds ids, String owner, OrderRef ref) {
         return number() > 0 ? Optional.ofNullable(orders.byNumber(number())) : Optional.empty();
     }
 
+    /** @param mayHaveBeen the archive may have removed or skipped it, and positions outlive that */
+    record Archived(Optional<Order> order, boolean mayHaveBeen) {}
+
+    Archived archived(FinishedOrders orders) {
+        return new Archived(stored(orders), ref instanceof OrderRef.ById && number() <= orders.highestRemoved());
+    }
+
     /**
      * Another trader's order is as unknown as one that does not exist.
      *
      * @param keptSinceMicros an order that was lost before then would have been removed by now
      */
     public Order result(@Nullable Order inMemory, Optional<Order> stored, History history, long keptSinceMicros) {
-        Order order = inMemory == null ? stored.orElse(null) : inMemory;
+        return result(inMemory, new Archived(stored, false), history, keptSinceMicros);
+    }
+
+    /** The same, but it calls an order lost only if no position can count its fills, since an operator books them on that word. */
+    Order result(@Nullable Order inMemory, Archived stored, History history, long keptSinceMicros) {
+        Order order = inMemory == null ? stored.order.orElse(null) : inMemory;
         String lostId = order == null ? lostId(history) : null;
         if (lostId != null) {
             throw new Refusal(
-                    Refusal.Kind.FORGOTTEN,
+                    stored.mayHaveBeen ? RefusalCode.NOT_KEPT : RefusalCode.LOST,
                     "the cluster has lost order " + lostId + ". It may have traded: ask an operator to reconcile");
         }
         if (order == null
@@ -59,7 +72,7 @@ public record OrderSearch(OrderIds ids, String owner, OrderRef ref) {
         if (ref instanceof OrderRef.ByKey) {
             return new Refusal(Refusal.Kind.MAY_BE_LOST, why);
         }
-        return number() > 0 ? new Refusal(Refusal.Kind.FORGOTTEN, why) : unknown();
+        return number() > 0 ? new Refusal(RefusalCode.NOT_KEPT, why) : unknown();
     }
 
     /** Nothing tells whose a lost order was, so one that is asked for by its id is not limited to its owner. */
