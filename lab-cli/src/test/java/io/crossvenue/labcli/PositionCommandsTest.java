@@ -172,7 +172,9 @@ class PositionCommandsTest {
         assertThat(terminal.ok(command + cut.toLocalDate().plusDays(1)))
                 .contains("T0,C2,alder,40,1,100,0,1.75,140.00,88.25,0,0.00,78.25");
         assertThat(terminal.ok(command + cut.toLocalDate().plusDays(2))).doesNotContain("C2");
-        assertThat(terminal.refused("admin statement --date 2020-01-01")).contains("retentionDays");
+        assertThat(terminal.ok("admin statement --date 2020-01-01"))
+                .contains("trader,contract")
+                .doesNotContain("T0");
     }
 
     @Test

@@ -18,7 +18,7 @@ record PositionRequest(SessionContext sessionContext, ApplicationRequest.Positio
         Desk desk = sessionContext.front().desk();
         if (!request.snapshot()) {
             refuse("PosReqType(724) must be 0, and SubscriptionRequestType(263) 0 (snapshot)");
-        } else if (symbol != null && desk.contract(symbol) == null) {
+        } else if (symbol != null && !desk.knowsContract(symbol)) {
             refuse(desk.whyNoContract(symbol));
         } else {
             readAfter("", new ArrayList<>());

@@ -4,6 +4,7 @@ import io.crossvenue.api.ApiThread;
 import io.crossvenue.api.http.Problem.HttpCode;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.RefusalCode;
+import io.crossvenue.router.call.SpanStart;
 import io.crossvenue.router.front.Cursor;
 import io.crossvenue.router.front.Front;
 import io.vertx.core.Future;
@@ -105,7 +106,7 @@ final class FillExport {
         // With no start, it is an export of whatever is kept.
         Function<Front.Page, Front.Page> whole = page -> {
             if (!query.text("from").isEmpty()) {
-                page.removed().requireNoneTradedSince(fromMicros);
+                new SpanStart(fromMicros).requireAfterTrades(page.removed());
             }
             return page;
         };

@@ -84,7 +84,7 @@ final class PositionCalls {
     /** A misspelt name must not read as a flat position. */
     private String contract(Query query) {
         String name = query.text("contract");
-        if (!name.isEmpty() && front.desk().contract(name) == null) {
+        if (!name.isEmpty() && !front.desk().knowsContract(name)) {
             throw new Refusal(RefusalCode.UNKNOWN_CONTRACT, front.desk().whyNoContract(name));
         }
         return name;

@@ -4,6 +4,7 @@ import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.core.position.Stakes;
 import io.crossvenue.core.position.Statement;
+import io.crossvenue.router.call.SpanStart;
 import io.crossvenue.router.front.Cursor;
 import io.crossvenue.router.front.Front;
 import java.util.ArrayList;
@@ -23,7 +24,7 @@ public final class StatementReader {
 
     private final String trader;
     private final int shards;
-    private final long fromMicros;
+    private final SpanStart start;
     private final Statement statement;
     private final OrdersMet met = new OrdersMet();
 
@@ -49,7 +50,7 @@ public final class StatementReader {
                     .thenCompose(closed -> front.allFinishedOrders(0, Cursor.START, 1))
                     .thenCompose(oldest -> front.allFinishedOrders(fromMicros, Cursor.START, 1)
                             .thenApply(firsts -> {
-                                firsts.removed().requireNoneBookedSince(fromMicros);
+                                new SpanStart(fromMicros).requireAfterBookings(firsts.removed());
                                 return new Span(
                                         fromMicros,
                                         toMicros,
@@ -63,7 +64,7 @@ public final class StatementReader {
 
         this.trader = trader;
         shards = stakes.size();
-        fromMicros = span.fromMicros;
+        start = new SpanStart(span.fromMicros);
         statement = new Statement(span.fromMicros, span.toMicros, stakes);
         if (span.upgraded) {
             list = new OrderList(at -> front.orders(trader, false, at, PAGE), Cursor.START, null);
@@ -95,7 +96,7 @@ public final class StatementReader {
             return CompletableFuture.completedFuture(new Front.Page(List.of(), null));
         }
         return read.page.apply(read.at).thenApply(page -> {
-            page.removed().requireNoneBookedSince(fromMicros);
+            start.requireAfterBookings(page.removed());
             Cursor next = page.next();
             list = next == null ? read.then : new OrderList(read.page, next, read.then);
             return new Front.Page(page.orders(), Cursor.START);

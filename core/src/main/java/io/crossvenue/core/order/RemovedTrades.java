@@ -1,10 +1,5 @@
 package io.crossvenue.core.order;
 
-import io.crossvenue.core.Refusal;
-import io.crossvenue.core.RefusalCode;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
-
 /**
  * How recent the trades can be that a list of orders lacks, because the archive no longer has them. Each time is 0 if there are none.
  *
@@ -24,29 +19,5 @@ public record RemovedTrades(long bookedMicros, long tradedMicros, long untimedMi
 
     public RemovedTrades untimedAtMost(long micros) {
         return new RemovedTrades(bookedMicros, tradedMicros, Math.min(untimedMicros, micros));
-    }
-
-    /** Throws a {@link Refusal} if a statement from this time on could lack a trade. */
-    public void requireNoneBookedSince(long fromMicros) {
-        requireBefore(fromMicros, bookedMicros);
-    }
-
-    /** The same for an export, which goes by the venues' dates. */
-    public void requireNoneTradedSince(long fromMicros) {
-        requireBefore(fromMicros, tradedMicros);
-    }
-
-    private void requireBefore(long fromMicros, long latestMicros) {
-        long lastMicros = Math.max(latestMicros, untimedMicros);
-        if (lastMicros == 0 || lastMicros < fromMicros) {
-            return;
-        }
-        String advice = ", so rows could be missing; begin after " + Instant.EPOCH.plus(lastMicros, ChronoUnit.MICROS);
-        Refusal.require(
-                latestMicros < untimedMicros, "trades since from are no longer kept (see retentionDays)" + advice);
-        throw new Refusal(
-                RefusalCode.CONFLICT,
-                "the archive has lost orders that may have traded since from, or an earlier release removed them"
-                        + advice);
     }
 }

@@ -13,6 +13,7 @@ import io.crossvenue.platform.Loop;
 import io.crossvenue.router.call.Call;
 import io.crossvenue.router.call.Caller;
 import io.crossvenue.router.call.Notice;
+import io.crossvenue.router.call.SpanStart;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -77,7 +78,9 @@ public final class PositionReads {
     }
 
     private void stakes(Caller caller, Call.ShowStakes call) {
-        new RemovedTrades(committed.positionMarks().forgottenMicros(), 0, 0).requireNoneBookedSince(call.sinceMicros());
+        new SpanStart(call.sinceMicros())
+                .requireAfterBookings(
+                        new RemovedTrades(committed.positionMarks().forgottenMicros(), 0, 0));
         PositionView view = committed.positions(call.trader());
         Desk desk = committed.desk();
         long version = committed.version();
