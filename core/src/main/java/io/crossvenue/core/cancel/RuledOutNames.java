@@ -55,7 +55,7 @@ public final class RuledOutNames {
 
     /**
      * A request may give an order this name only if it was sent after the time returned, which is 0 if it always may. No
-     * engine's clock is trusted for that, unless it sends the request anew, and has logged on since or was the last to be told.
+     * engine's clock is trusted for that, unless it sends the request anew, and has logged on since or has been told too.
      *
      * @param sender null over HTTP
      */
@@ -70,7 +70,8 @@ public final class RuledOutNames {
             if (!wasTold(sender, answer)) {
                 boolean byDate = sender == null
                         || (!resent
-                                && (sender.logon() > answer.atMicros || wasTold(sender, told.get(told.size() - 1))));
+                                && (sender.logon() > answer.atMicros
+                                        || told.stream().anyMatch(own -> wasTold(sender, own))));
                 micros = Math.max(micros, byDate ? answer.atMicros : ANY_DATE);
             }
         }

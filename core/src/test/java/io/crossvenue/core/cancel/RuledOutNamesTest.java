@@ -27,13 +27,13 @@ class RuledOutNamesTest {
     }
 
     @Test
-    void ofTwoEnginesThatWereToldTheLastMaySendAnew() {
+    void ofTwoEnginesThatWereToldEachMaySendAnewAfterTheOthersAnswer() {
         names.add(NAME, "backup", 5);
         names.add(NAME, "main", 9);
 
         assertThat(names.barredThroughMicros(NAME, engine("main", 1), false)).isEqualTo(5);
         assertThat(names.barredThroughMicros(NAME, engine("main", 1), true)).isEqualTo(ANY_DATE);
-        assertThat(names.barredThroughMicros(NAME, engine("backup", 1), false)).isEqualTo(ANY_DATE);
+        assertThat(names.barredThroughMicros(NAME, engine("backup", 1), false)).isEqualTo(9);
     }
 
     @Test

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossvenue.core.Refusal.Kind;
+import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.ledger.FirstSentOrders;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.FixOrigin;
@@ -63,6 +65,7 @@ class SessionEpochTest {
                 front -> front.submit(key("a"), buy(100), front.now().decidedAt(sentMicros)));
         heldUp.forEach(call -> assertThat(routers.refusal(routers.send(call))).isEqualTo(Kind.OVERTAKEN));
         assertThat(routers.ask(front -> submit(front, first, "b")).changed()).isTrue();
+        routers.runFor(100); // The first engine's rejection is final too, for what the backup had sent by then.
         assertThat(routers.ask(front -> submit(front, backup, "a")).changed()).isTrue();
 
         routers.refusal(ruleOut(routers.leader(), backup, "g"));
@@ -72,6 +75,27 @@ class SessionEpochTest {
                         new Amendment("g", 500_00, 0),
                         front.now().in(first)))))
                 .isEqualTo(Kind.OVERTAKEN);
+    }
+
+    @Test
+    void soDoesTheRejectionOfAnOrderOrAReplacement() {
+        OrderRef live = new OrderRef.ById(routers.rest("live").id());
+        SessionEpoch backup = logOn("backup");
+        Amendment larger = new Amendment("g", 500_00, 0);
+        List<Function<SessionEpoch, CompletableFuture<?>>> requests = List.of(
+                engine -> routers.send(front -> submit(front, engine, "a")),
+                engine -> routers.send(front ->
+                        front.amend(Routers.ANN, live, larger, front.now().in(engine))));
+        routers.ask(front -> front.change("ops", new DeskChange.SetLimits("", new Limits(50, 0, 0, 0, 0, 0))));
+        requests.forEach(
+                request -> assertThat(routers.refusal(request.apply(backup))).isEqualTo(Kind.NOT_ALLOWED));
+
+        routers.ask(front -> front.change("ops", new DeskChange.SetLimits("", Limits.UNSET)));
+
+        requests.forEach(
+                request -> assertThat(routers.refusal(request.apply(first))).isEqualTo(Kind.OVERTAKEN));
+        routers.runFor(100);
+        assertThat(routers.ask(front -> submit(front, backup, "a")).changed()).isTrue();
     }
 
     @Test

@@ -99,18 +99,25 @@ public final class OrderHandler {
                 host.count(RouterEvent.OVERLOADED);
                 caller.refuse(new Refusal(RefusalCode.NO_CAPACITY, LOG_BEHIND));
             } else if (earlier == null) {
-                answer(
+                rulingOutIfRejected(
                         caller,
-                        deadline.enter(call.terms(), () -> {
-                            LastWord lastWord = context.lastWord(caller);
-                            deadline.requireNoLostRepeat(call.terms(), lastWord.timing());
-                            checkLastWord(caller, call, lastWord);
-                            budget.checkSubmit(ahead().orders());
-                            budget.checkPosition(ahead().positions(), key);
-                            return term.leader.submit(
-                                    key, call.terms(), checked, lastWord.date().earliestMicros(), caller.by());
-                        }),
-                        true);
+                        key,
+                        () -> answer(
+                                caller,
+                                deadline.enter(call.terms(), () -> {
+                                    LastWord lastWord = context.lastWord(caller);
+                                    deadline.requireNoLostRepeat(call.terms(), lastWord.timing());
+                                    checkLastWord(caller, call, lastWord);
+                                    budget.checkSubmit(ahead().orders());
+                                    budget.checkPosition(ahead().positions(), key);
+                                    return term.leader.submit(
+                                            key,
+                                            call.terms(),
+                                            checked,
+                                            lastWord.date().earliestMicros(),
+                                            caller.by());
+                                }),
+                                true));
             } else if (earlier.key().equals(key) && earlier.submitted().sameAs(call.terms())) {
                 boolean inMemory = ahead().orders().byKey(key) != null;
                 host.count(inMemory ? RouterEvent.REPEAT_FOUND_IN_MEMORY : RouterEvent.REPEAT_FOUND_IN_ARCHIVE);
@@ -173,17 +180,34 @@ public final class OrderHandler {
             } else {
                 deadline.requireNoLostNames();
             }
-            SessionEpoch asker =
-                    Objects.requireNonNull(caller.envelope().timing().epoch());
-            term.leader.propose(new CancelCommand.RuleOutName(
-                    call.key(),
-                    asker.session().senderCompId(),
-                    context.lastWord(caller).nowMicros()));
+            ruleOutName(caller, call.key());
             if (call.own() != null) {
                 call.own().requireNoneMeant(ahead().orders(), call.key());
             }
             throw new Refusal(Kind.NEVER_ENTERED, "unknown order");
         });
+    }
+
+    /** Over FIX, a rejection says too that no order has the request's ClOrdID. */
+    private void rulingOutIfRejected(Caller caller, OrderKey name, Runnable request) {
+        try {
+            request.run();
+        } catch (Refusal refusal) {
+            if (refusal.kind() != Kind.TOO_FAST && refusal.kind() != Kind.UNAVAILABLE) {
+                ruleOutName(caller, name);
+            }
+            throw refusal;
+        }
+    }
+
+    private void ruleOutName(Caller caller, OrderKey name) {
+        SessionEpoch told = caller.envelope().timing().epoch();
+        if (told != null) {
+            term.leader.propose(new CancelCommand.RuleOutName(
+                    name,
+                    told.session().senderCompId(),
+                    context.lastWord(caller).nowMicros()));
+        }
     }
 
     /** Refuses a FIX session's call that a later one has left behind, and otherwise leaves the earlier ones behind. */
@@ -282,7 +306,7 @@ public final class OrderHandler {
                     amendment.applyTo(order.terms()).checked(); // Which limits are valid depends on the side.
                     LastWord lastWord = context.lastWord(caller);
                     raiseEpoch(caller);
-                    keepingRefusal(order, amendment, lastWord, () -> {
+                    keepingRefusal(caller, order, amendment, () -> {
                         lastWord.checkName(ahead().cancels().ruledOut(), order.keyOf(amendment));
                         lastWord.checkAmendment(order);
                         requireLogKeepsUp();
@@ -295,11 +319,11 @@ public final class OrderHandler {
                 }));
     }
 
-    private void keepingRefusal(Order order, Amendment amendment, LastWord lastWord, Runnable amend) {
+    private void keepingRefusal(Caller caller, Order order, Amendment amendment, Runnable amend) {
         try {
-            amend.run();
+            rulingOutIfRejected(caller, order.keyOf(amendment), amend);
         } catch (Refusal refusal) {
-            if (lastWord.bindsEveryCopy(refusal)) {
+            if (context.lastWord(caller).bindsEveryCopy(refusal)) {
                 term.leader.propose(new OrderEdit.SpendAmendId(order.number(), amendment.id()));
             }
             throw refusal;
