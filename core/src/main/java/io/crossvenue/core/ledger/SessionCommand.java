@@ -22,6 +22,15 @@ public sealed interface SessionCommand extends Command {
         }
     }
 
+    /** Follows each Logon, so that new SenderCompIDs cannot fill the shard's memory. */
+    record MakeRoomForSessions(String trader) implements SessionCommand {
+        @Override
+        public boolean applyTo(Ledger ledger, long atMicros) {
+            boolean anEpoch = ledger.epochs().makeRoom(trader);
+            return ledger.sessions().makeRoom(trader) || anEpoch;
+        }
+    }
+
     /** How far some FIX sessions have come. */
     record SaveSessions(List<FixSession> sessions) implements SessionCommand {
         @Override

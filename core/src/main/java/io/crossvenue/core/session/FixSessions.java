@@ -12,6 +12,11 @@ public final class FixSessions {
     /** Past this, the trader's session that logged on longest ago is dropped. */
     public static final int PER_TRADER_MAX = 64;
 
+    /** While all traders together have more sessions than this, only those that have few can come to have more. */
+    static final int CROWD = 5_000;
+
+    static final int PER_TRADER_IN_A_CROWD = 8;
+
     /** No engine has this SenderCompID. Its session's cursor covers those of all that were dropped. */
     private static final String DROPPED = "";
 
@@ -52,8 +57,21 @@ public final class FixSessions {
         Map<FixSession.Id, FixSession> sessions = of(id);
         sessions.remove(id);
         sessions.put(id, before.takenBy(connection, reset));
-        FixSession.Id dropped = new FixSession.Id(id.trader(), DROPPED);
-        if (sessions.size() > PER_TRADER_MAX + (sessions.containsKey(dropped) ? 1 : 0)) {
+        dropSurplus(id.trader(), PER_TRADER_MAX, coversDropped);
+        return true;
+    }
+
+    /** In a crowd, drops the oldest of a trader that has many. Returns whether it did. */
+    public boolean makeRoom(String trader) {
+        return byTrader.values().stream().mapToInt(Map::size).sum() > CROWD
+                && dropSurplus(trader, PER_TRADER_IN_A_CROWD, true);
+    }
+
+    private boolean dropSurplus(String trader, int most, boolean coversDropped) {
+        Map<FixSession.Id, FixSession> sessions = byTrader.getOrDefault(trader, Map.of());
+        FixSession.Id dropped = new FixSession.Id(trader, DROPPED);
+        boolean surplus = sessions.size() > most + (sessions.containsKey(dropped) ? 1 : 0);
+        if (surplus) {
             FixSession oldest = sessions.values().stream()
                     .filter(session -> !session.id().equals(dropped))
                     .findFirst()
@@ -69,7 +87,7 @@ public final class FixSessions {
                                         oldest.confirmed().cursor())));
             }
         }
-        return true;
+        return surplus;
     }
 
     /** The connections of these saves whose sessions another connection has now. A session that was dropped has none. */

@@ -13,6 +13,8 @@ public final class SessionEpochs {
     /** Past this, the trader's session that logged on longest ago is dropped. */
     static final int PER_TRADER_MAX = 256;
 
+    static final int CROWD = 4 * FixSessions.CROWD;
+
     /** No engine has this SenderCompID. Its epoch is the last one dropped, and binds every session that has none. */
     private static final String DROPPED = "";
 
@@ -52,8 +54,14 @@ public final class SessionEpochs {
             return false;
         }
         put(epoch);
-        dropSurplus(of(epoch.session()));
+        dropSurplus(of(epoch.session()), PER_TRADER_MAX);
         return true;
+    }
+
+    /** As {@link FixSessions#makeRoom}. */
+    public boolean makeRoom(String trader) {
+        return epochs.values().stream().mapToInt(Map::size).sum() > CROWD
+                && dropSurplus(epochs.getOrDefault(trader, Map.of()), FixSessions.PER_TRADER_IN_A_CROWD);
     }
 
     /** The first epoch of the last Logon that binds this session. It is that of Logon 0 if there has been none. */
@@ -75,17 +83,18 @@ public final class SessionEpochs {
         return own.getOrDefault(session.senderCompId(), own.get(DROPPED));
     }
 
-    private void dropSurplus(Map<String, SessionEpoch> own) {
+    private boolean dropSurplus(Map<String, SessionEpoch> own, int most) {
         List<SessionEpoch> kept = own.values().stream()
                 .filter(epoch -> !epoch.session().senderCompId().equals(DROPPED))
                 .sorted(Comparator.comparingLong(SessionEpoch::logon))
                 .toList();
-        if (kept.size() > PER_TRADER_MAX) {
+        if (kept.size() > most) {
             SessionEpoch oldest = kept.get(0);
             own.remove(oldest.session().senderCompId());
             put(new SessionEpoch(
                     new FixSession.Id(oldest.session().trader(), DROPPED), oldest.logon(), oldest.raises()));
         }
+        return kept.size() > most;
     }
 
     private Map<String, SessionEpoch> of(FixSession.Id session) {

@@ -25,6 +25,7 @@ record SessionCalls(RouterContext context, LeaderTerm term) {
         Notice was = new Notice.SessionWas(caller.id(), term.leader.ahead().session(open.id()), epoch);
         term.leader.propose(new SessionCommand.RaiseEpoch(epoch));
         term.leader.propose(new SessionCommand.OpenSession(open.id(), open.connection(), open.reset()));
+        term.leader.propose(new SessionCommand.MakeRoomForSessions(open.id().trader()));
         term.tellWhenCommitted(caller, was);
     }
 
@@ -36,6 +37,8 @@ record SessionCalls(RouterContext context, LeaderTerm term) {
 
     private void recall(Caller caller, Call.RecallEpoch recall) {
         term.leader.propose(new SessionCommand.RaiseEpoch(recall.epoch()));
+        term.leader.propose(
+                new SessionCommand.MakeRoomForSessions(recall.epoch().session().trader()));
         term.tellWhenCommitted(caller, new Notice.Saved(caller.id()));
     }
 
