@@ -55,6 +55,11 @@ public final class ContractEnds {
                 .toList();
     }
 
+    /** The names that have retired since the earlier desk, whether or not it had their contracts. */
+    public List<String> retiredSince(ContractEnds earlier) {
+        return earlier.freedSince(this);
+    }
+
     List<Payout> payouts() {
         return resolutions.values().stream().flatMap(Resolution::history).toList();
     }

@@ -148,13 +148,6 @@ final class ContractRepair {
 
     /** Also those of a contract that was left out, since its positions count them. */
     private void restoreAdjustments() {
-        draft.leaveOut(
-                "",
-                gone.stream()
-                        .flatMap(lost.adjustments()::in)
-                        .filter(adjustment -> adjustment.atMicros() > fork.atMicros())
-                        .map(ContractRepair::describe),
-                RETIRED_SINCE + ", and its name has been freed");
         List<Adjustment> wanted = lost.adjustments().all().stream()
                 .filter(adjustment -> !gone.contains(adjustment.contract()))
                 .toList();

@@ -4,7 +4,9 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import java.util.stream.Collectors;
 
 /**
  * The first part of a {@link DeskRepair}. Once a name has been freed it may stand for another contract, so the rows of
@@ -63,6 +65,7 @@ final class FreedNameRepair {
         } else {
             infer();
         }
+        adjustThoseFreedHere();
         draft.leaveOut(
                 "what has been booked since the restore on ",
                 ended.stream()
@@ -117,6 +120,31 @@ final class FreedNameRepair {
                 "history no longer has them");
     }
 
+    /** A contract that shard 0 has freed ends once more, for the adjustments that shard 0 never had. */
+    private void adjustThoseFreedHere() {
+        Set<String> named = missed.names(DeskChange.Adjust.class, Adjustment::id);
+        boolean allNamed = missed.tellsAll(DeskChange.Adjust::new);
+        List<Adjustment> homeless = new ArrayList<>();
+        lost.adjustments().all().stream()
+                .filter(each -> each.atMicros() > forkMicros && (!allNamed || named.contains(each.id())))
+                .collect(Collectors.groupingBy(Adjustment::contract, TreeMap::new, Collectors.toList()))
+                .forEach((name, late) -> {
+                    if (!isGone(name)) {
+                        return;
+                    }
+                    Retired retired = lost.ends().retired(name);
+                    if (retired != null && allNamed && !kept.knowsContract(name)) {
+                        ended.add(new FreedContract(FreedContract.contractOrName(lost, name), retired, late));
+                    } else {
+                        homeless.addAll(late);
+                    }
+                });
+        draft.leaveOut(
+                "",
+                homeless.stream().map(ContractRepair::describe),
+                "its contract's name has been freed since the restore");
+    }
+
     /** Call it last. A shard that copies a large repair finds it abridged, just as history may be. */
     void nameUncertainEnds() {
         boolean certain = allFreedThereAreKnown
@@ -127,13 +155,9 @@ final class FreedNameRepair {
         if (certain) {
             return;
         }
-        Set<String> seen = new HashSet<>();
         draft.leaveOut(
                 "the last results and adjustments of ",
-                ended.stream()
-                        .map(FreedContract::name)
-                        .filter(name -> !seen.add(name)
-                                || rowsBeforeFork(name).retirement().isEmpty()),
+                ended.stream().map(FreedContract::name),
                 "each has retired, its name has been freed, and history may not have them all. Size that no known result pays is kept");
     }
 

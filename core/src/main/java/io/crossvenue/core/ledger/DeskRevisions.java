@@ -12,7 +12,6 @@ import io.crossvenue.core.order.Note;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Stop;
 import java.util.List;
-import java.util.function.Predicate;
 
 /** The part of a ledger that holds the desk, and does to the rest what each revision requires. */
 final class DeskRevisions {
@@ -97,22 +96,24 @@ final class DeskRevisions {
             Desk last = before;
             for (Desk step : DeskSteps.between(before, next, news)) {
                 // One that has left with no retirement was left out by a repair, and its positions stay.
-                changeBooks(last, step, step::knowsContract);
+                changeBooks(last, step, step.ends().retiredSince(last.ends()));
                 last = step;
             }
         } else {
-            changeBooks(before, next, name -> true);
+            changeBooks(before, next, gone(before, next));
         }
         ledger.rulesChanged();
         return true;
     }
 
-    private void changeBooks(Desk before, Desk next, Predicate<String> hasRetired) {
-        List<String> gone = next.contractsChangedSince(before).stream()
+    private void changeBooks(Desk before, Desk next, List<String> retired) {
+        gone(before, next).forEach(ledger::forget);
+        ledger.positions().deskChanged(before, next, retired);
+    }
+
+    private static List<String> gone(Desk before, Desk next) {
+        return next.contractsChangedSince(before).stream()
                 .filter(name -> next.contract(name) == null)
                 .toList();
-        gone.forEach(ledger::forget);
-        ledger.positions()
-                .deskChanged(before, next, gone.stream().filter(hasRetired).toList());
     }
 }

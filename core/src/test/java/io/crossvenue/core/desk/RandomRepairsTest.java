@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -94,11 +95,16 @@ class RandomRepairsTest {
             List<Retired> due = List.copyOf(first.desk().ends().retired());
             ShardBooks uncut = new ShardBooks(lost);
             first.save(Revision.UPKEEP, free(due.stream())).repair(uncut.desk());
-            uncut.save(
-                    Revision.UPKEEP,
-                    free(due.stream().filter(uncut.desk().ends().retired()::contains)));
+            Map<Boolean, List<Retired>> stillTaken = due.stream()
+                    .collect(Collectors.partitioningBy(uncut.desk().ends().retired()::contains));
+            DeskChange rest = free(stillTaken.get(true).stream());
+            uncut.save(Revision.UPKEEP, rest);
+            // Once both branches have freed a name, neither has the result that would pay a late adjustment.
+            List<Adjustment> unpayable = new ArrayList<>();
+            ShardBooks expected = withoutLateAdjustments(lost, cut, stillTaken.get(false), unpayable);
 
-            assertSame(uncut, first, "shard 0", cut);
+            assertSame(expected.save(Revision.UPKEEP, rest), first, "shard 0", cut);
+            assertThat(unpayable).allMatch(each -> first.notPutBack().contains(ContractRepair.describe(each)));
             assertSame(uncut, new ShardBooks(lost).adopt(first.desk()), "a shard that lost nothing", cut);
         }
     }
@@ -116,6 +122,23 @@ class RandomRepairsTest {
                 assertThat(repaired.notPutBack()).as("cut at %d", cut).contains("history");
             }
         }
+    }
+
+    private static ShardBooks withoutLateAdjustments(
+            List<Revision> history, int cut, List<Retired> contracts, List<Adjustment> dropped) {
+        ShardBooks books = new ShardBooks(history.subList(0, cut));
+        for (Revision revision : history.subList(cut, history.size())) {
+            if (revision.change() instanceof DeskChange.Adjust adjust) {
+                Map<Boolean, List<Adjustment>> late = adjust.rows().stream()
+                        .collect(Collectors.partitioningBy(
+                                row -> contracts.contains(books.desk().ends().retired(row.contract()))));
+                dropped.addAll(late.get(true));
+                books.revise(revision.with(new DeskChange.Adjust(late.get(false))));
+            } else {
+                books.revise(revision);
+            }
+        }
+        return books;
     }
 
     private static DeskChange free(Stream<Retired> names) {
