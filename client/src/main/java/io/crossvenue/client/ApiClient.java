@@ -169,6 +169,12 @@ public final class ApiClient {
         return json(new Request(method, path, JSON_TYPE, bytes(body), decide()), false);
     }
 
+    /** Makes a change that the command has only now worked out, however long ago it began. */
+    public JsonNode callAsOfNow(String method, String path, JsonNode body) throws IOException, InterruptedException {
+        decided = now();
+        return repeat(method, path, body, false);
+    }
+
     /** Submits an order under an id that its user gave, and that an earlier command may therefore have sent. */
     public JsonNode submitPerhapsAgain(String path, JsonNode order) throws IOException, InterruptedException {
         Instant first = decided == null ? decide() : decided;
@@ -280,9 +286,9 @@ public final class ApiClient {
                 if (status == 401 && trouble.contains(LocalRouter.RESCUE_KEY_FILE) && takeRescueKey()) {
                     continue;
                 } else if (status < 500 && status != LocalRouter.MISDIRECTED) {
-                    refuse(request, status, trouble, partly);
+                    refuse(request, answer, partly);
                 } else if (problem(answer).has("lost")) {
-                    throw new IllegalStateException(trouble);
+                    throw refused(answer);
                 }
                 // The routers spread an edit of the desk by themselves. An upload's later steps, or a trader's change,
                 // need the repeat.
@@ -310,7 +316,9 @@ public final class ApiClient {
     }
 
     /** Always throws. */
-    private void refuse(Request request, int status, String trouble, @Nullable String partly) throws IOException {
+    private void refuse(Request request, HttpResponse<String> answer, @Nullable String partly) throws IOException {
+        int status = answer.statusCode();
+        String trouble = detail(answer);
         // An order's repeat is recognised first, so these speak for every earlier attempt too.
         boolean forAll = status == 410 || (status == 409 && request.path().startsWith("/v1/orders"));
         if (partly != null) {
@@ -321,7 +329,11 @@ public final class ApiClient {
         if (status == 410) {
             throw new TooLate(trouble);
         }
-        throw status == 400 ? new IllegalArgumentException(trouble) : new IllegalStateException(trouble);
+        throw status == 400 ? new IllegalArgumentException(trouble) : refused(answer);
+    }
+
+    private static Refused refused(HttpResponse<String> answer) throws IOException {
+        return new Refused(problem(answer).path("code").asText(), detail(answer));
     }
 
     private HttpRequest build(Request request) {

@@ -8,7 +8,6 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.regex.Matcher;
@@ -95,7 +94,7 @@ final class Sheet {
         long line = headingLine;
         try (CSVParser parser = CSVParser.parse(text, format)) {
             for (CSVRecord record : parser) {
-                List<String> cells = record.stream().map(Sheet::trimmed).toList();
+                List<String> cells = record.stream().map(Text::trimmed).toList();
                 if (line == headingLine) {
                     cells.forEach(cell -> addHeading(cell, columns));
                 } else if (!cells.stream().allMatch(String::isEmpty)) {
@@ -117,7 +116,7 @@ final class Sheet {
         for (String title : above.lines().toList()) {
             line++;
             List<String> cells = Stream.of(title.replace("\"", "").split(Pattern.quote(String.valueOf(separator))))
-                    .map(Sheet::trimmed)
+                    .map(Text::trimmed)
                     .toList();
             if (nameAt >= 0
                     && nameAt < cells.size()
@@ -159,11 +158,11 @@ final class Sheet {
                 .filter(known -> known.equals(cell))
                 .findFirst()
                 .or(() -> columns.stream()
-                        .filter(known -> folded(known).equals(folded(cell)))
+                        .filter(known -> Text.folded(known).equals(Text.folded(cell)))
                         .findFirst())
                 .orElse("");
         if (column.isEmpty() && cell.matches("(?i)(note|remark|comment)s?")) {
-            column = folded(cell);
+            column = Text.folded(cell);
         } else if (column.isEmpty() && !cell.isEmpty()) {
             throw at(
                     headingLine,
@@ -208,26 +207,6 @@ final class Sheet {
 
     private static Refusal at(long line, String complaint) {
         return new Refusal(Refusal.Kind.INVALID, "line " + line + ": " + complaint);
-    }
-
-    private static String folded(String heading) {
-        return heading.replaceAll("[\\s\\h_.-]", "").toLowerCase(Locale.ROOT);
-    }
-
-    private static String trimmed(String cell) {
-        int from = 0;
-        int to = cell.length();
-        while (from < to && invisible(cell.charAt(from))) {
-            from++;
-        }
-        while (to > from && invisible(cell.charAt(to - 1))) {
-            to--;
-        }
-        return cell.substring(from, to);
-    }
-
-    private static boolean invisible(char c) {
-        return Character.isWhitespace(c) || Character.isSpaceChar(c) || c == '\u200B' || c == '\uFEFF' || c == '\u001A';
     }
 
     /** One row. An empty cell and a missing column are both null. */

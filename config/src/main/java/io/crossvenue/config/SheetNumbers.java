@@ -5,7 +5,7 @@ import java.math.BigDecimal;
 import java.util.regex.Pattern;
 
 /** Numbers as spreadsheets show them. One that could be read in two ways is refused: a limit must not be a guess. */
-final class SheetNumbers {
+public final class SheetNumbers {
     private static final int LENGTH_MAX = 40;
     private static final Pattern DECORATION = Pattern.compile("^\\$\\h*|\\h*\\$$|(?<=\\d)[\\h'’](?=\\d{3})");
     private static final Pattern WITH_POINT =
@@ -43,6 +43,13 @@ final class SheetNumbers {
             throw new Refusal(Refusal.Kind.INVALID, column + " must be a number above 0" + shown);
         }
         return number;
+    }
+
+    /** As {@link #read}, for a column that may be negative. */
+    public static BigDecimal readSigned(String column, String cell, boolean decimalPoint) {
+        return cell.startsWith("-") || cell.startsWith("\u2212")
+                ? read(column, cell.substring(1), decimalPoint).negate()
+                : read(column, cell.replaceFirst("^\\+", ""), decimalPoint);
     }
 
     private static String plain(String cell) {

@@ -1,14 +1,18 @@
 package io.crossvenue.config;
 
 import io.crossvenue.core.Refusal;
+import java.io.BufferedReader;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
 import java.io.UncheckedIOException;
 import java.nio.charset.Charset;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.function.Function;
 import org.apache.commons.io.ByteOrderMark;
@@ -51,12 +55,8 @@ public final class Text {
 
     /** UTF-8, unless a byte order mark says UTF-16. Anything else is refused by its line, never guessed at. */
     static String decode(byte[] bytes) {
-        try (BOMInputStream in = BOMInputStream.builder()
-                .setInputStream(new ByteArrayInputStream(bytes))
-                .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
-                .get()) {
-            Charset charset = Charset.forName(Objects.requireNonNullElse(in.getBOMCharsetName(), "UTF-8"));
-            String text = new String(in.readAllBytes(), charset);
+        try (BOMInputStream in = withoutMark(new ByteArrayInputStream(bytes))) {
+            String text = new String(in.readAllBytes(), charsetOf(in));
             int bad = text.replace('\0', '\uFFFD').indexOf('\uFFFD');
             if (bad >= 0) {
                 long line = text.substring(0, bad + 1).lines().count();
@@ -68,5 +68,44 @@ public final class Text {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** For a file of any length. Bytes that are not text are read as U+FFFD. */
+    public static BufferedReader open(Path file) throws IOException {
+        BOMInputStream in = withoutMark(Files.newInputStream(file));
+        return new BufferedReader(new InputStreamReader(in, charsetOf(in)));
+    }
+
+    private static BOMInputStream withoutMark(InputStream bytes) throws IOException {
+        return BOMInputStream.builder()
+                .setInputStream(bytes)
+                .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
+                .get();
+    }
+
+    private static Charset charsetOf(BOMInputStream in) throws IOException {
+        return Charset.forName(Objects.requireNonNullElse(in.getBOMCharsetName(), "UTF-8"));
+    }
+
+    /** A heading without its case, spaces and punctuation. */
+    public static String folded(String heading) {
+        return heading.replaceAll("[\\s\\h_.-]", "").toLowerCase(Locale.ROOT);
+    }
+
+    /** A cell without what cannot be seen at its ends. */
+    public static String trimmed(String cell) {
+        int from = 0;
+        int to = cell.length();
+        while (from < to && invisible(cell.charAt(from))) {
+            from++;
+        }
+        while (to > from && invisible(cell.charAt(to - 1))) {
+            to--;
+        }
+        return cell.substring(from, to);
+    }
+
+    private static boolean invisible(char c) {
+        return Character.isWhitespace(c) || Character.isSpaceChar(c) || c == '\u200B' || c == '\uFEFF' || c == '\u001A';
     }
 }

@@ -3,6 +3,7 @@ package io.crossvenue.labcli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.crossvenue.client.ApiClient;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -178,19 +179,24 @@ class PositionCommandsTest {
     }
 
     @Test
-    void reconcilingACsvFindsAPositionThatDiffersAndBooksItsMissingFillOnce(@TempDir Path folder) throws Exception {
+    void reconcilingACsvFindsAPositionThatDiffersAndLeavesAFillOfNoLostChildToTheOperator(@TempDir Path folder)
+            throws Exception {
         terminal.ok("admin contract DRY --opposite-on alder=WET");
         Instant traded = Instant.now().minusSeconds(7_200);
         Path record = Files.writeString(folder.resolve("alder.csv"), """
     event,t,id,execId,symbol,side,price,size,fee
-    ,%d000000,LOST-1,e1,WET,buy,0.30,50,0.74
+    ,%d000000,UNKNOWN-1,e1,WET,buy,0.30,50,0.74
     position,,,,WET,,,50,
     """.formatted(traded.getEpochSecond()));
         String command = "admin reconcile --json --partial alder=%s --from %s --to %s"
                 .formatted(record, traded.minusSeconds(60), traded.plusSeconds(60));
 
         assertThat(terminal.run(command).out()).contains("\"contract\":\"DRY\",\"atDesk\":\"0\",\"atVenue\":\"-50\"");
-        terminal.run(command + " --book T0");
+        JsonNode report =
+                ApiClient.JSON.readTree(terminal.run(command + " --book T0").out());
+        assertThat(report.path("booked").asInt()).isZero();
+        terminal.ok("admin adjust T0 DRY alder -50 0.70 --fee 0.74 --id "
+                + report.at("/notBooked/0/adjustmentId").asText());
         assertThat(terminal.run(command + " --book T0").out())
                 .contains("\"booked\":1")
                 .doesNotContain("DRY");

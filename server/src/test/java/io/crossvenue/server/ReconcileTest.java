@@ -1,20 +1,22 @@
 package io.crossvenue.server;
 
+import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
 
-import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
+import java.util.Locale;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Records that are wrong in one way each, against a fixed export. {@link DeskCommandsTest} uses a real one. */
 class ReconcileTest {
@@ -37,23 +39,19 @@ class ReconcileTest {
             {"t":1896048003000000,"event":"correct","id":"K-1","execId":"e2","price":"0.31","size":8,"fee":"0.21"}
             """;
 
+    private static final String SHEET = """
+            t,event,id,execId,contract,side,price,size,fee
+            1896047999000000,,K-1,e1,-DRY,sell,0.30,5,0.10
+            1896048001000000,,K-1,e2,-DRY,sell,0.30,8,0.20
+            1896048002000000,bust,K-1,e1,-DRY,sell,,,
+            1896048003000000,correct,K-1,e2,-DRY,sell,0.31,8,0.21
+            """;
+
     @TempDir
     Path folder;
 
-    private HttpServer router;
-
-    @BeforeEach
-    void startRouter() throws IOException {
-        router = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-        serve("/v1/venues", "{\"venues\":[{\"name\":\"alder\"},{\"name\":\"birch\"}]}");
-        serve("/v1/admin/fills", EXPORT);
-        router.start();
-    }
-
-    @AfterEach
-    void stopRouter() {
-        router.stop(0);
-    }
+    @AutoClose
+    private final StubRouter router = new StubRouter(EXPORT);
 
     @Test
     void eachFillAndCorrectionCountsOnceOnTheVenuesDay() throws IOException {
@@ -130,13 +128,12 @@ class ReconcileTest {
 
     @Test
     void aChildThatWasSettledByHandIsComparedByItsTotals() throws IOException {
-        router.removeContext("/v1/admin/fills");
-        serve("/v1/admin/fills", """
+        router.export = """
                 time,venueAt,kind,execId,price,size,fee,childId,venue,symbol,outcome,side,venueOutcome,byHand
                 2030-01-31T00:20:00Z,,fill,mine,0.70,9,0.20,K-1,alder,'-DRY,yes,buy,no,true
                 2030-01-31T00:30:00Z,2030-01-31T00:00:01Z,late-fill,e2,0.70,4,0.10,K-1,alder,'-DRY,yes,buy,no,true
                 2030-01-31T00:30:00Z,2030-01-31T00:00:02Z,bust,mine,0.70,-5,-0.10,K-1,alder,'-DRY,yes,buy,no,true
-                """);
+                """;
         String record = RECORD.replaceAll(".*correct.*\n", "");
 
         CommandRun right = reconcile(record, "--to 2030-02-01");
@@ -148,18 +145,80 @@ class ReconcileTest {
         assertThat(wrong.exit()).isEqualTo(1);
     }
 
-    private CommandRun reconcile(String record, String options) throws IOException {
-        return CommandRun.of(
-                "admin reconcile --key k --url http://localhost:"
-                        + router.getAddress().getPort() + " " + options,
-                "alder=" + Files.writeString(folder.resolve("alder.jsonl"), record));
+    @ParameterizedTest
+    @MethodSource("savedDifferently")
+    void aSheetThatIsOnlySavedDifferentlyReadsLikeACleanOne(byte[] sheet) throws IOException {
+        CommandRun run = router.reconcile("--to 2030-02-01", Files.write(folder.resolve("alder.csv"), sheet));
+
+        assertThat(run.out() + run.err()).contains("4 agree, 0 differ").doesNotContain("not checked");
     }
 
-    private void serve(String path, String body) {
-        router.createContext(path, exchange -> {
-            exchange.sendResponseHeaders(200, 0);
-            exchange.getResponseBody().write(body.getBytes(UTF_8));
-            exchange.close();
-        });
+    static Stream<byte[]> savedDifferently() {
+        String headings = SHEET.lines().findFirst().orElseThrow();
+        return Stream.concat(
+                Stream.of(
+                                SHEET,
+                                "Fills of \"alder\", January\n\n" + SHEET,
+                                SHEET.replace(headings, headings.toUpperCase(Locale.ROOT)),
+                                SHEET.replace("execId", "Exec ID"),
+                                "\uFEFF" + SHEET.replace("\n", "\r\n"),
+                                "sep=;\n" + SHEET.replace(',', ';').replace('.', ','),
+                                SHEET.replace(",", " , "),
+                                SHEET.replace("0.", "$0."),
+                                SHEET.replace("\n", ",,\n") + ",,,\n")
+                        .map(text -> text.getBytes(UTF_8)),
+                Stream.<byte[]>of(SHEET.replace(',', '\t').getBytes(UTF_16)));
+    }
+
+    @ParameterizedTest
+    @MethodSource("noRecords")
+    void aFileThatWasNotReallyReadNeverAgrees(String name, String text, String complaint) throws IOException {
+        CommandRun run = router.reconcile("--to 2030-01-01", Files.writeString(folder.resolve(name), text));
+
+        assertThat(run.err()).contains(complaint);
+        assertThat(run.exit()).isEqualTo(2);
+    }
+
+    static Stream<Arguments> noRecords() {
+        String[] parts = SHEET.split("\n", 2);
+        return Stream.of(
+                arguments("alder.csv", "Your report could not be generated\n", "must name the columns"),
+                arguments("alder.csv", "event,reason\nerror,timeout\n", "must name the columns"),
+                arguments("alder.csv", parts[1] + parts[0], "must name the columns"),
+                arguments("alder.csv", SHEET.replace("side", "Size"), "two columns 'size'"),
+                arguments("alder.csv", SHEET.replaceAll("\\d{16}", "1.89605E+15"), "rounded"),
+                arguments("alder.csv", SHEET.replaceAll("\\d{16}", "1896050000000000"), "rounded"),
+                arguments("alder.jsonl", RECORD.replaceAll("\\d{16}", "1.89605e15"), "rounded"),
+                arguments("alder.jsonl", "{\"event\":\"error\"}", "has no fill"),
+                arguments(
+                        "alder.jsonl", RECORD + "{\"event\":\"trade\",\"ExecID\":\"e3\"}", "an event with an execId"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"130, 0", "30, 1"})
+    void aStatedPositionMustCoverSizeThatAnUpgradeCarriedOver(int stated, int exit) throws IOException {
+        router.positions = "{'contract':'RAIN','carried':100,'byVenue':{'alder':30}}";
+        String position = "{\"event\":\"position\",\"contract\":\"RAIN\",\"size\":" + stated + "}";
+
+        assertThat(reconcile(RECORD + position, "--to 2030-02-01").exit()).isEqualTo(exit);
+    }
+
+    @Test
+    void theSpanEndsByTheRoutersClock() throws IOException {
+        assertThat(reconcile(RECORD, "--partial").out()).contains("4 agree, 0 differ");
+    }
+
+    @Test
+    void aSpanIsCheckedThoughTheHourBeforeItIsNoLongerKept() throws IOException {
+        router.keptSince = "2030-01-31";
+
+        assertThat(reconcile(RECORD, "--from 2030-01-31 --to 2030-02-01").exit())
+                .isZero();
+        assertThat(reconcile(RECORD, "--from 2030-01-30 --to 2030-02-01").exit())
+                .isEqualTo(2);
+    }
+
+    private CommandRun reconcile(String record, String options) throws IOException {
+        return router.reconcile(options, Files.writeString(folder.resolve("alder.jsonl"), record));
     }
 }

@@ -60,6 +60,7 @@ final class ByHandTotals {
                 standing.values().stream().reduce(Figures.NONE, Figures::plus),
                 last.atMicros(),
                 false,
-                true);
+                true,
+                last.place());
     }
 }

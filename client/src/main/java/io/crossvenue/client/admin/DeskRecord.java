@@ -57,6 +57,7 @@ final class DeskRecord {
                         sign * Dollars.micros("fee", new BigDecimal(row.get("fee")))),
                 Words.micros("time", row.get(venuesTime ? "venueAt" : "time")),
                 venuesTime,
-                row.isMapped("byHand") && Boolean.parseBoolean(row.get("byHand")));
+                row.isMapped("byHand") && Boolean.parseBoolean(row.get("byHand")),
+                0);
     }
 }

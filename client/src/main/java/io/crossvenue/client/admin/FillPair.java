@@ -55,8 +55,12 @@ record FillPair(List<RecordedFill> atDesk, List<RecordedFill> atVenue, String ve
         return both().mapToLong(RecordedFill::atMicros);
     }
 
+    RecordedFill any() {
+        return (atDesk.isEmpty() ? atVenue : atDesk).get(0);
+    }
+
     Reconciliation.Difference difference() {
-        RecordedFill any = both().findFirst().orElseThrow();
+        RecordedFill any = any();
         return new Reconciliation.Difference(any.venue(), any.childId(), any.execId(), terms(atDesk), terms(atVenue));
     }
 

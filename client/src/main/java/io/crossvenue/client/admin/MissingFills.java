@@ -1,5 +1,7 @@
 package io.crossvenue.client.admin;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.crossvenue.api.json.Words;
 import io.crossvenue.client.ApiClient;
 import io.crossvenue.core.money.Dollars;
@@ -7,51 +9,218 @@ import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
-import java.util.UUID;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Books the fills that only a venue has as adjustments. Each one's id follows from its execution id, so none is booked twice. */
-final class MissingFills {
-    private MissingFills() {}
+/** Books the fills that only a venue has as adjustments, if the cluster says that it lost their children. */
+final class MissingFills implements Reconciliation.Mismatches {
+    /** So many of a record's children from outside the span are looked up, to see whether it is its venue's. */
+    private static final int SAMPLES_MAX = 20;
 
-    /** Returns how many are booked now or were before. A fill whose side or contract is not known is left out. */
-    static int book(ApiClient api, String trader, List<FillPair> missing) throws IOException, InterruptedException {
-        ListedContracts contracts = new ListedContracts(api);
-        int booked = 0;
+    private final ApiClient api;
+    private final ListedContracts contracts;
+    private final EarlierBookings earlier;
+    private final boolean booking;
+    private final List<FillPair> missing = new ArrayList<>();
+    private final List<Left> left = new ArrayList<>();
+    private final Map<String, List<RecordedFill>> samples = new HashMap<>();
+    private final Map<String, String> distrusted = new TreeMap<>();
+    private int booked;
+
+    /** A fill that is left to the operator, and the id under which an adjustment would count as its booking. */
+    record Left(String venue, String childId, String execId, String why, String adjustmentId) {}
+
+    /** A record from which nothing is booked. */
+    record Distrusted(String venue, String why) {}
+
+    MissingFills(ApiClient api, boolean booking) throws IOException, InterruptedException {
+        this.api = api;
+        this.booking = booking;
+        earlier = new EarlierBookings(api);
+        contracts = new ListedContracts(api);
+    }
+
+    @Override
+    public boolean settle(FillPair pair, boolean inSpan, List<RecordedFill> ofChild) {
+        RecordedFill any = pair.any();
+        if (any.kind() != RecordedFill.Kind.FILL || any.byHand()) {
+            return false;
+        } else if (!pair.atDesk().isEmpty()) {
+            if (inSpan || !pair.atVenue().isEmpty()) {
+                distrust(
+                        any.venue(),
+                        pair.atVenue().isEmpty()
+                                ? "it lacks the desk's fill " + any.execId()
+                                        + ". Mend it, or give a --to before its end"
+                                : "it differs from the desk's fill " + any.execId() + ". Mend it, or book by hand");
+            }
+        } else if (inSpan && isBooked(pair)) {
+            booked++;
+            return true;
+        } else if (booking) {
+            consider(pair, inSpan, ofChild);
+        }
+        return false;
+    }
+
+    private void consider(FillPair pair, boolean inSpan, List<RecordedFill> ofChild) {
+        RecordedFill fill = pair.any();
+        if (!inSpan) {
+            List<RecordedFill> some = samples.computeIfAbsent(fill.venue(), venue -> new ArrayList<>());
+            if (some.size() < SAMPLES_MAX) {
+                some.add(fill);
+            }
+        } else if (!leave(fill, obstacle(pair, ofChild)) && !distrusted.containsKey(fill.venue())) {
+            missing.add(pair);
+        }
+    }
+
+    private boolean isBooked(FillPair pair) {
+        JsonNode old = earlier.of(pair.any());
+        JsonNode wanted = old == null ? null : adjustment(pair);
+        return old != null
+                && wanted != null
+                && pair.atVenue().size() == 1
+                && !earlier.undone(pair.any())
+                && old.path("size").decimalValue().compareTo(wanted.path("size").decimalValue()) == 0
+                && Stream.of("contract", "venue", "price", "fee")
+                        .allMatch(key -> old.path(key).equals(wanted.path(key)));
+    }
+
+    /** What speaks against booking it, before the cluster is asked. Empty if nothing does. */
+    private String obstacle(FillPair pair, List<RecordedFill> ofChild) {
+        RecordedFill fill = pair.any();
+        List<String> bookedOfChild = earlier.idsOfChild(fill.childId());
+        if (earlier.of(fill) != null) {
+            return earlier.undone(fill)
+                    ? "its adjustment has been undone"
+                    : "it is booked, with terms that this record does not confirm";
+        } else if (!LostChildren.isChildId(fill.childId())) {
+            return "its id is not that of a child of the desk";
+        } else if (pair.atVenue().size() > 1) {
+            return "the record has it twice";
+        } else if (ofChild.stream().anyMatch(line -> !line.venue().equals(fill.venue()))) {
+            return "its child is in two venues' records";
+        } else if (ofChild.stream().anyMatch(RecordedFill::isCorrection)) {
+            return "a fill of its child has been corrected";
+        } else if (!bookedOfChild.isEmpty()
+                && !ofChild.stream().map(EarlierBookings::idOf).toList().containsAll(bookedOfChild)) {
+            return "a fill of its child has been booked that this record lacks";
+        }
+        return adjustment(pair) == null ? "the record gives no side, or no symbol that a contract has" : "";
+    }
+
+    /** Asks the cluster about each fill's child, and leaves those that it has not surely lost. */
+    void seekProof() throws IOException, InterruptedException {
+        if (missing.isEmpty()) {
+            return;
+        }
+        LostChildren children = new LostChildren(api);
+        for (RecordedFill sample :
+                samples.values().stream().flatMap(List::stream).toList()) {
+            checkVenue(sample, children.about(sample.childId()));
+        }
+        List<FillPair> proven = new ArrayList<>();
         for (FillPair pair : missing) {
-            RecordedFill fill = pair.atVenue().get(0);
-            RecordedFill.Figures figures = fill.figures();
-            String[] trade = pair.venuesTrade().split(" ", 2);
-            ListedContracts.Listed listed = trade.length < 2 ? null : contracts.find(fill.venue(), trade[1]);
-            if (listed != null && figures != null && figures.size() > 0) {
-                api.call(
-                        "POST",
-                        OperatorCommand.admin("adjustments"),
-                        ApiClient.JSON
-                                .createObjectNode()
-                                .put(
-                                        "id",
-                                        "missing-"
-                                                + UUID.nameUUIDFromBytes(fill.identity()
-                                                        .toString()
-                                                        .getBytes(StandardCharsets.UTF_8)))
-                                .put("trader", trader)
-                                .put("contract", listed.contract())
-                                .put("venue", fill.venue())
-                                .put(
-                                        "size",
-                                        Sizes.decimal(listed.size(Words.choice("side", trade[0], Side.class)
-                                                .cost(figures.size()))))
-                                .put(
-                                        "price",
-                                        Dollars.priceText(listed.outcome()
-                                                .price((int) (figures.value() / figures.size()), Outcome.YES)))
-                                .put("fee", Dollars.moneyText(figures.feeMicros()))
-                                .put("note", "reconciled: " + fill.execId() + " of " + fill.childId()));
-                booked++;
+            RecordedFill fill = pair.any();
+            if (!distrusted.containsKey(fill.venue())) {
+                LostChildren.Answer answer = children.about(fill.childId());
+                checkVenue(fill, answer);
+                String contract = Objects.requireNonNull(adjustment(pair))
+                        .path("contract")
+                        .asText();
+                boolean fits = answer.contract().isEmpty() || answer.contract().equals(contract);
+                if (!leave(
+                        fill,
+                        fits ? answer.doubt() : "its order is of " + answer.contract() + ", and its symbol is not")) {
+                    proven.add(pair);
+                }
             }
         }
+        missing.clear();
+        proven.stream()
+                .filter(pair -> !distrusted.containsKey(pair.any().venue()))
+                .sorted(Comparator.comparing(
+                        FillPair::any,
+                        Comparator.comparingLong(RecordedFill::atMicros).thenComparingLong(RecordedFill::place)))
+                .forEach(missing::add);
+    }
+
+    /** In the venues' order of time, on which cost and realized profit depend. */
+    void book(String trader) throws IOException, InterruptedException {
+        for (FillPair pair : missing) {
+            api.callAsOfNow(
+                    "POST",
+                    OperatorCommand.admin("adjustments"),
+                    Objects.requireNonNull(adjustment(pair)).put("trader", trader));
+            booked++;
+        }
+    }
+
+    /** How many of the span's fills are booked, by this run or an earlier one. */
+    int booked() {
         return booked;
+    }
+
+    /** The first thousand. */
+    List<Left> left() {
+        return left;
+    }
+
+    List<Distrusted> distrusted() {
+        return distrusted.entrySet().stream()
+                .map(record -> new Distrusted(record.getKey(), record.getValue()))
+                .toList();
+    }
+
+    private void checkVenue(RecordedFill fill, LostChildren.Answer answer) {
+        if (!answer.venue().isEmpty() && !answer.venue().equals(fill.venue())) {
+            String why =
+                    "the record given for " + fill.venue() + " has " + answer.venue() + "'s child " + fill.childId();
+            distrust(fill.venue(), why);
+            distrust(answer.venue(), why);
+        }
+    }
+
+    /** A record that is wrong about the fills which the desk has may be as wrong about the others. */
+    private void distrust(String venue, String why) {
+        distrusted.putIfAbsent(venue, why);
+    }
+
+    /** Returns whether there is a reason. */
+    private boolean leave(RecordedFill fill, String why) {
+        if (!why.isEmpty() && left.size() < Reconciliation.LISTED_MAX) {
+            left.add(new Left(fill.venue(), fill.childId(), fill.execId(), why, EarlierBookings.idOf(fill)));
+        }
+        return !why.isEmpty();
+    }
+
+    /** Null if the fill's side or contract is not known. */
+    private @Nullable ObjectNode adjustment(FillPair pair) {
+        RecordedFill fill = pair.any();
+        RecordedFill.Figures figures = fill.figures();
+        String[] trade = pair.venuesTrade().split(" ", 2);
+        ListedContracts.Listed listed = trade.length < 2 ? null : contracts.find(fill.venue(), trade[1]);
+        if (listed == null || figures == null || figures.size() == 0 || !trade[0].matches("buy|sell")) {
+            return null;
+        }
+        long size = listed.size(Words.choice("side", trade[0], Side.class).cost(figures.size()));
+        int price = listed.outcome().price((int) (figures.value() / figures.size()), Outcome.YES);
+        return ApiClient.JSON
+                .createObjectNode()
+                .put("id", EarlierBookings.idOf(fill))
+                .put("contract", listed.contract())
+                .put("venue", fill.venue())
+                .put("size", Sizes.decimal(size))
+                .put("price", Dollars.priceText(price))
+                .put("fee", Dollars.moneyText(figures.feeMicros()))
+                .put("note", EarlierBookings.noteOf(fill));
     }
 }

@@ -1,9 +1,12 @@
 package io.crossvenue.client.admin;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.crossvenue.api.json.Words;
 import io.crossvenue.client.ApiClient;
 import io.crossvenue.client.FillDownload;
+import io.crossvenue.client.Printer;
+import io.crossvenue.client.Refused;
 import io.crossvenue.client.TimeRange;
 import io.crossvenue.core.Refusal;
 import java.io.IOException;
@@ -13,10 +16,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -48,8 +51,7 @@ final class ReconcileCommand extends OperatorCommand {
     @Option(
             names = "--book",
             paramLabel = "TRADER",
-            description =
-                    "Book the listed fills that only a venue has to this trader, as adjustments. It needs a --from.")
+            description = "Book the fills of children that the cluster has lost to this trader, as adjustments.")
     @Nullable
     String bookTo;
 
@@ -59,18 +61,21 @@ final class ReconcileCommand extends OperatorCommand {
     @Override
     protected void run(ApiClient api) throws IOException, InterruptedException {
         Map<String, Path> records = records(api);
-        Instant to = Objects.requireNonNullElse(range.to, Instant.now().minus(IN_FLIGHT));
+        Instant to = range.to == null ? api.now().minus(IN_FLIGHT) : range.to;
         Instant from = range.from;
-        if (bookTo != null) {
-            requireEveryFillKnown(api, from, to);
-        }
         Refusal.require(from == null || from.isBefore(to), "--from must be before --to");
 
         // The desk goes first: a venue records a fill before it reports it, so the records then have all that the desk
         // had.
         Instant exportedFrom = from == null ? null : from.minus(SKEW);
-        Path export =
-                FillDownload.ofSpan(api, admin("fills"), exportedFrom, null).rows();
+        Path export;
+        try {
+            export = export(api, exportedFrom);
+        } catch (IllegalArgumentException | Refused notWhole) {
+            // The span itself may be whole, though orders from the hour before it are no longer kept.
+            exportedFrom = from;
+            export = export(api, from);
+        }
         long exportedMicros = micros(exportedFrom);
         long fromMicros = micros(from);
         long toMicros = micros(to);
@@ -88,31 +93,43 @@ final class ReconcileCommand extends OperatorCommand {
             for (Map.Entry<String, Path> record : records.entrySet()) {
                 VenueRecord.read(record.getKey(), record.getValue(), stated, line -> {
                     // An earlier correction of the same fill is not in the export, and would count as missing.
-                    if (line.kind() == RecordedFill.Kind.FILL
-                            || line.kind() == RecordedFill.Kind.ORDER
-                            || line.atMicros() >= exportedMicros) {
+                    if (!line.isCorrection() || line.atMicros() >= exportedMicros) {
                         both.add(line);
                     }
                 });
             }
-            Reconciliation.Result result = both.judge(inSpan);
-            int booked = bookTo == null ? 0 : MissingFills.book(api, bookTo, both.missing());
-            report(result, to, unchecked, booked, stated.compare(api));
+            MissingFills missing = new MissingFills(api, bookTo != null);
+            Reconciliation.Result result = both.judge(inSpan, missing);
+            ObjectNode report = ApiClient.JSON.valueToTree(result);
+            unchecked.forEach(report.put("to", to.toString()).putArray("uncheckedVenues")::add);
+            tell(out -> printFills(out, report));
+            try {
+                if (bookTo != null) {
+                    book(bookTo, missing, report);
+                }
+                report.set("positions", ApiClient.JSON.valueToTree(stated.compare(api)));
+            } finally {
+                show(report.put("booked", missing.booked()), this::printRest);
+            }
+            if (result.differing() > 0 || !report.path("positions").isEmpty() || (!unchecked.isEmpty() && !partial)) {
+                failAfterwards();
+            }
         }
     }
 
-    /**
-     * A fill would look missing, and be booked twice, if its order has passed retention or its report is still to come. The routers
-     * refuse a statement in the first case, and an export in the second.
-     */
-    private static void requireEveryFillKnown(ApiClient api, @Nullable Instant from, Instant to)
-            throws IOException, InterruptedException {
-        if (from == null) {
-            throw new Refusal(Refusal.Kind.INVALID, "--book needs a --from that is within retentionDays");
-        }
-        FillDownload.ofSpan(api, admin("statement"), from, from.plusMillis(1));
-        Refusal.require(to.isBefore(api.now()), "--book needs a --to that has passed");
-        FillDownload.ofSpan(api, admin("fills"), to.minusMillis(1), to);
+    private static Path export(ApiClient api, @Nullable Instant from) throws IOException, InterruptedException {
+        return FillDownload.ofSpan(api, admin("fills"), from, null).rows();
+    }
+
+    private void book(String trader, MissingFills missing, ObjectNode report) throws IOException, InterruptedException {
+        missing.seekProof();
+        report.set("distrustedRecords", ApiClient.JSON.valueToTree(missing.distrusted()));
+        report.set("notBooked", ApiClient.JSON.valueToTree(missing.left()));
+        tell(out -> {
+            out.section("Nothing is booked from these records", report.path("distrustedRecords"), "venue why");
+            out.section("Not booked", report.path("notBooked"), "venue child=childId execId why adjustmentId");
+        });
+        missing.book(trader);
     }
 
     private Map<String, Path> records(ApiClient api) throws IOException, InterruptedException {
@@ -134,39 +151,35 @@ final class ReconcileCommand extends OperatorCommand {
         return records;
     }
 
-    private void report(
-            Reconciliation.Result result,
-            Instant to,
-            Set<String> unchecked,
-            int booked,
-            List<StatedPositions.Mismatch> positions) {
-        ObjectNode report = ApiClient.JSON.valueToTree(result);
-        report.put("booked", booked).set("positions", ApiClient.JSON.valueToTree(positions));
-        unchecked.forEach(report.put("to", to.toString()).putArray("uncheckedVenues")::add);
-        show(report, (out, found) -> {
-            out.line(found, "Fills until {to}: {agreed} agree, {differing} differ.");
-            if (result.withoutSide() > 0) {
-                out.line(
-                        found,
-                        "Side and symbol were not checked for {withoutSide} of them: the records do not give those.");
-            }
-            if (!unchecked.isEmpty()) {
-                out.line(
-                        found,
-                        "Not checked, for want of a record: {uncheckedVenues}."
-                                + (partial ? "" : " Give those too, or add --partial."));
-            }
-            out.section("Differences", found.path("differences"), "venue child=childId execId atDesk atVenue");
-            out.section("Positions that differ", found.path("positions"), "venue contract atDesk atVenue");
-            if (bookTo != null) {
-                out.line(
-                        found,
-                        "{booked} of the fills are booked as adjustments. They are in no order, so they will be listed again.");
-            }
-        });
-        if (result.differing() > 0 || !positions.isEmpty() || (!unchecked.isEmpty() && !partial)) {
-            failAfterwards();
+    /** People see each part of the report as soon as it is known. Programs get one object at the end. */
+    private void tell(Consumer<Printer> part) {
+        if (!json) {
+            show(body(), (out, none) -> part.accept(out));
+            out().flush();
         }
+    }
+
+    private void printFills(Printer out, JsonNode report) {
+        out.line(report, "Fills until {to}: {agreed} agree, {differing} differ.");
+        if (report.path("withoutSide").asLong() > 0) {
+            out.line(
+                    report,
+                    "Side and symbol were not checked for {withoutSide} of them: the records do not give those.");
+        }
+        if (!report.path("uncheckedVenues").isEmpty()) {
+            out.line(
+                    report,
+                    "Not checked, for want of a record: {uncheckedVenues}."
+                            + (partial ? "" : " Give those too, or add --partial."));
+        }
+        out.section("Differences", report.path("differences"), "venue child=childId execId atDesk atVenue");
+    }
+
+    private void printRest(Printer out, JsonNode report) {
+        if (bookTo != null || report.path("booked").asInt() > 0) {
+            out.line(report, "{booked} of the fills that no order has are booked as adjustments.");
+        }
+        out.section("Positions that differ", report.path("positions"), "venue contract atDesk atVenue");
     }
 
     private static long micros(@Nullable Instant time) {

@@ -11,7 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 
@@ -21,12 +21,20 @@ import java.util.stream.Collectors;
  */
 final class Reconciliation implements AutoCloseable {
     private static final int PILES = 128;
-    private static final int LISTED_MAX = 1_000;
+    static final int LISTED_MAX = 1_000;
 
     private final List<Path> files = new ArrayList<>();
     private final List<SequenceWriter> piles = new ArrayList<>();
 
-    private final List<FillPair> missing = new ArrayList<>();
+    /** Hears each pair that does not agree. */
+    interface Mismatches {
+        /**
+         * Returns whether an adjustment has settled it.
+         *
+         * @param ofChild every line with its child's id, of either side and any venue
+         */
+        boolean settle(FillPair pair, boolean inSpan, List<RecordedFill> ofChild);
+    }
 
     /** A fill or correction that the two sides do not agree on. A side that lacks it has no terms. */
     record Difference(String venue, String childId, String execId, String atDesk, String atVenue) {}
@@ -53,35 +61,29 @@ final class Reconciliation implements AutoCloseable {
 
     void add(RecordedFill fill) {
         try {
-            piles.get(Math.floorMod(fill.child().hashCode(), PILES)).write(fill);
+            piles.get(Math.floorMod(fill.childId().hashCode(), PILES)).write(fill);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
     /** A fill counts in the span in which the export has it. A difference is shown if either side has it there. */
-    Result judge(LongPredicate inSpan) throws IOException {
+    Result judge(LongPredicate inSpan, Mismatches mismatches) throws IOException {
         long agreed = 0;
         long withoutSide = 0;
         long differing = 0;
         List<Difference> listed = new ArrayList<>();
         for (int pile = 0; pile < PILES; pile++) {
             List<RecordedFill> lines = read(pile);
-            Set<List<String>> amended = lines.stream()
-                    .filter(line -> line.byHand()
-                            || line.kind() == RecordedFill.Kind.BUST
-                            || line.kind() == RecordedFill.Kind.PRICE)
-                    .map(RecordedFill::child)
-                    .collect(Collectors.toSet());
+            Map<String, List<RecordedFill>> byChild =
+                    lines.stream().collect(Collectors.groupingBy(RecordedFill::childId));
             for (FillPair pair : FillPair.all(lines)) {
                 if (!pair.agrees()) {
-                    if (pair.timesMicros().anyMatch(inSpan) && ++differing <= LISTED_MAX) {
+                    boolean counts = pair.timesMicros().anyMatch(inSpan);
+                    boolean settled = mismatches.settle(
+                            pair, counts, byChild.getOrDefault(pair.any().childId(), List.of()));
+                    if (counts && !settled && ++differing <= LISTED_MAX) {
                         listed.add(pair.difference());
-                        if (pair.atDesk().isEmpty()
-                                && pair.atVenue().size() == 1
-                                && !amended.contains(pair.atVenue().get(0).child())) {
-                            missing.add(pair);
-                        }
                     }
                 } else if (inSpan.test(pair.atDesk().get(0).atMicros())) {
                     agreed++;
@@ -93,11 +95,6 @@ final class Reconciliation implements AutoCloseable {
                 .thenComparing(Difference::childId)
                 .thenComparing(Difference::execId));
         return new Result(agreed, withoutSide, differing, listed);
-    }
-
-    /** Of the differences that were listed, the fills that only a venue has, unless their child was corrected or settled by hand. */
-    List<FillPair> missing() {
-        return missing;
     }
 
     private List<RecordedFill> read(int pile) throws IOException {

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param figures null for a bust that does not repeat them
  * @param atMicros the venue's time, if {@code venuesTime}; else when the desk heard of it
  * @param byHand an operator settled its child, so the desk's execution ids need not be the venue's
+ * @param place among the lines of a venue's record, which orders those of one time
  */
 record RecordedFill(
         boolean byVenue,
@@ -24,7 +25,8 @@ record RecordedFill(
         @Nullable Figures figures,
         long atMicros,
         boolean venuesTime,
-        boolean byHand) {
+        boolean byHand,
+        long place) {
     enum Kind {
         FILL,
         BUST,
@@ -55,6 +57,10 @@ record RecordedFill(
                     : " for " + Dollars.moneyText(value);
             return Sizes.text(size) + price + ", fee " + Dollars.moneyText(feeMicros);
         }
+    }
+
+    boolean isCorrection() {
+        return kind == Kind.BUST || kind == Kind.PRICE;
     }
 
     List<String> child() {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.crossvenue.client.ApiClient;
 import io.crossvenue.core.money.Sizes;
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,33 +31,39 @@ final class StatedPositions {
         Map<String, JsonNode> held = new HashMap<>();
         for (String cursor = ""; cursor != null; ) {
             JsonNode page = api.get(OperatorCommand.admin("positions") + "?sort=name&cursor=" + cursor);
-            page.path("positions").forEach(row -> held.put(row.path("contract").asText(), row.path("byVenue")));
+            page.path("positions").forEach(row -> held.put(row.path("contract").asText(), row));
             cursor = page.path("nextCursor").textValue();
         }
-        return stated.entrySet().stream()
-                .flatMap(venue -> compare(venue.getKey(), venue.getValue(), contracts, held))
+        Map<String, Map<String, Long>> theirs = new TreeMap<>();
+        held.keySet().forEach(contract -> theirs.put(contract, new HashMap<>()));
+        stated.forEach((venue, bySymbol) -> bySymbol.forEach((symbol, size) -> {
+            ListedContracts.Listed listed = contracts.find(venue, symbol);
+            theirs.computeIfAbsent(listed == null ? "symbol " + symbol : listed.contract(), name -> new HashMap<>())
+                    .put(venue, listed == null ? size : listed.size(size));
+        }));
+        return theirs.entrySet().stream()
+                .flatMap(each -> compare(
+                        each.getKey(), held.getOrDefault(each.getKey(), ApiClient.JSON.missingNode()), each.getValue()))
+                .filter(pair -> !pair.atDesk.equals(pair.atVenue))
+                .sorted(Comparator.comparing(Mismatch::venue))
                 .toList();
     }
 
-    private static Stream<Mismatch> compare(
-            String venue, Map<String, Long> bySymbol, ListedContracts contracts, Map<String, JsonNode> held) {
-        Map<String, Long> theirs = new TreeMap<>();
-        held.keySet().forEach(contract -> theirs.put(contract, 0L));
-        bySymbol.forEach((symbol, size) -> {
-            ListedContracts.Listed listed = contracts.find(venue, symbol);
-            theirs.put(
-                    listed == null ? "symbol " + symbol : listed.contract(), listed == null ? size : listed.size(size));
-        });
-        return theirs.entrySet().stream()
-                .map(each -> new Mismatch(
-                        venue,
-                        each.getKey(),
-                        held.getOrDefault(each.getKey(), ApiClient.JSON.missingNode())
-                                .path(venue)
-                                .decimalValue()
-                                .stripTrailingZeros()
-                                .toPlainString(),
-                        Sizes.text(each.getValue())))
-                .filter(pair -> !pair.atDesk.equals(pair.atVenue));
+    /** Size that an upgrade carried over has no venue, so a contract with any is compared by its total. */
+    private Stream<Mismatch> compare(String contract, JsonNode ours, Map<String, Long> theirs) {
+        long carried = Sizes.of(ours.path("carried").decimalValue());
+        Stream<List<String>> groups =
+                carried == 0 ? stated.keySet().stream().map(List::of) : Stream.of(List.copyOf(stated.keySet()));
+        return groups.map(venues -> new Mismatch(
+                String.join(" + ", venues) + (carried == 0 ? "" : ", with carried size"),
+                contract,
+                Sizes.text(carried
+                        + venues.stream()
+                                .mapToLong(venue -> Sizes.of(
+                                        ours.path("byVenue").path(venue).decimalValue()))
+                                .sum()),
+                Sizes.text(venues.stream()
+                        .mapToLong(venue -> theirs.getOrDefault(venue, 0L))
+                        .sum())));
     }
 }

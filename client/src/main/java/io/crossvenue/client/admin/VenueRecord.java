@@ -10,24 +10,20 @@ import io.crossvenue.client.ApiClient;
 import io.crossvenue.client.admin.RecordedFill.Figures;
 import io.crossvenue.client.admin.RecordedFill.Kind;
 import io.crossvenue.config.Numbers;
+import io.crossvenue.config.Text;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.money.Sizes;
 import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.math.BigDecimal;
-import java.nio.charset.CharacterCodingException;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
-import org.apache.commons.csv.CSVFormat;
-import org.apache.commons.csv.CSVParser;
-import org.apache.commons.csv.CSVRecord;
 
 /** Reads a venue's record, as JSON Lines or as CSV with the same fields. A line that could hide a fill is refused, since a check that skipped it would pass. */
 final class VenueRecord {
@@ -37,7 +33,14 @@ final class VenueRecord {
     private static final Map<String, Kind> KINDS =
             Map.of("fill", Kind.FILL, "bust", Kind.BUST, "correct", Kind.PRICE, "order", Kind.ORDER);
 
+    private static final List<String> FIELDS =
+            List.of("event", "t", "id", "execId", "contract", "symbol", "side", "price", "size", "fee");
+
     private static final int MICROS_DIGITS = 16;
+    private static final int SECONDS_DIGITS = 10;
+    private static final long ROUNDED_MICROS = 1_000_000_000;
+    private static final String ROUNDED =
+            ", so it has been rounded, as a spreadsheet does. Use the venue's own file, or import that column as text";
 
     /** Far above any fill, and low enough that its value fits a long. */
     private static final long SIZE_MAX = Sizes.of(1_000_000_000_000L);
@@ -45,56 +48,60 @@ final class VenueRecord {
     private static final int POLLS = 20;
     private static final long POLL_MILLIS = 50;
 
-    private VenueRecord() {}
+    private final String venue;
+    private final StatedPositions positions;
+    private final Consumer<RecordedFill> fills;
+    private final Map<String, String> fieldsByKey = new HashMap<>();
+    private long place;
+    private boolean anyKnown;
+    private boolean anyTimed;
+    private boolean anyFinelyTimed;
 
-    static void read(String venue, Path record, StatedPositions positions, Consumer<RecordedFill> fills)
-            throws IOException, InterruptedException {
-        Consumer<JsonNode> each = line -> {
-            if (text(line, "event").strip().equalsIgnoreCase("position")) {
-                positions.add(
-                        venue,
-                        text(line, line.has("symbol") ? "symbol" : "contract"),
-                        Sizes.parse("size", number(line, "size"), -SIZE_MAX, SIZE_MAX));
-            } else {
-                event(venue, line, fills);
-            }
-        };
-        if (record.toString().toLowerCase(Locale.ROOT).endsWith(".csv")) {
-            readCsv(record, each);
-        } else {
-            readLines(venue, record, each);
-        }
+    private VenueRecord(String venue, StatedPositions positions, Consumer<RecordedFill> fills) {
+        this.venue = venue;
+        this.positions = positions;
+        this.fills = fills;
     }
 
-    /** An empty cell is a field that is left out, and a row with no event is a fill. */
-    private static void readCsv(Path record, Consumer<JsonNode> each) throws IOException {
-        long number = 1;
-        try (CSVParser rows = CSVParser.parse(
-                record,
-                StandardCharsets.UTF_8,
-                CSVFormat.DEFAULT.builder().setHeader().get())) {
-            Refusal.require(!rows.getHeaderNames().isEmpty(), "the file is empty, and so proves nothing");
-            for (CSVRecord row : rows) {
-                number++;
-                Refusal.require(row.isConsistent(), "it must have a cell for each column");
-                ObjectNode line = ApiClient.JSON.createObjectNode().put("event", "fill");
-                row.toMap().forEach((name, cell) -> {
-                    if (!cell.isBlank()) {
-                        line.put(name.replace("\uFEFF", "").strip(), cell.strip());
-                    }
-                });
-                each.accept(line);
-            }
-        } catch (Refusal | UncheckedIOException e) {
-            throw new IllegalArgumentException(record + " row " + number + ": " + e.getMessage(), e);
+    static void read(String venue, Path file, StatedPositions positions, Consumer<RecordedFill> fills)
+            throws IOException, InterruptedException {
+        VenueRecord record = new VenueRecord(venue, positions, fills);
+        if (file.toString().toLowerCase(Locale.ROOT).endsWith(".csv")) {
+            RecordSheet.read(file, record::event);
+        } else {
+            readLines(venue, file, line -> record.event(record.withKnownFields(line)));
         }
+        Refusal.require(
+                record.anyKnown || record.place == 0,
+                file + " has no fill, order or position, and so proves nothing; if " + venue
+                        + " had no fills, leave it out");
+        Refusal.require(record.anyFinelyTimed || !record.anyTimed, file + ": every t ends in nine zeros" + ROUNDED);
+    }
+
+    /** The field that a heading or a key stands for, whatever its case and punctuation. Empty if there is none. */
+    static String field(String name) {
+        return FIELDS.stream()
+                .filter(Text.folded(name)::equalsIgnoreCase)
+                .findFirst()
+                .orElse("");
+    }
+
+    private JsonNode withKnownFields(JsonNode line) {
+        ObjectNode known = ApiClient.JSON.createObjectNode();
+        line.forEachEntry((key, value) -> {
+            String field = fieldsByKey.computeIfAbsent(key, VenueRecord::field);
+            if (!field.isEmpty() && known.replace(field, value) != null) {
+                throw new Refusal(Refusal.Kind.INVALID, field + " comes twice");
+            }
+        });
+        return known;
     }
 
     private static void readLines(String venue, Path record, Consumer<JsonNode> each)
             throws IOException, InterruptedException {
         long number = 1;
         boolean empty = true;
-        try (BufferedReader lines = Files.newBufferedReader(record)) {
+        try (BufferedReader lines = Text.open(record)) {
             for (String line = lines.readLine(), next; line != null; line = next, number++) {
                 next = lines.readLine();
                 String text = (next == null ? finished(line, lines) : line)
@@ -107,8 +114,6 @@ final class VenueRecord {
             }
         } catch (JsonProcessingException e) {
             throw new IllegalArgumentException(record + " line " + number + " is not one JSON object", e);
-        } catch (CharacterCodingException e) {
-            throw new IllegalArgumentException(record + " is not UTF-8 text", e);
         } catch (Refusal e) {
             throw new IllegalArgumentException(record + " line " + number + ": " + e.detail(), e);
         }
@@ -126,17 +131,26 @@ final class VenueRecord {
         return line;
     }
 
-    private static void event(String venue, JsonNode line, Consumer<RecordedFill> each) {
-        String event = text(line, "event");
-        Kind kind = KINDS.get(event.strip().toLowerCase(Locale.ROOT));
-        Refusal.require(
-                kind != null || !line.has("execId"),
-                "an event with an execId must be fill, correct or bust, not '" + event + "'");
-        if (kind == Kind.ORDER) {
-            each.accept(new RecordedFill(true, kind, venue, text(line, "id"), "", trade(line), null, 0, true, false));
-        } else if (kind != null) {
+    private void event(JsonNode line) {
+        String event = text(line, "event").toLowerCase(Locale.ROOT);
+        Kind kind = KINDS.get(event);
+        place++;
+        // A simulated venue's record begins with a start.
+        anyKnown |= kind != null || event.equals("position") || event.equals("start");
+        if (event.equals("position")) {
+            positions.add(
+                    venue,
+                    text(line, line.has("symbol") ? "symbol" : "contract"),
+                    Sizes.parse("size", number(line, "size"), -SIZE_MAX, SIZE_MAX));
+        } else if (kind == null) {
+            Refusal.require(
+                    !line.has("execId"), "an event with an execId must be fill, correct or bust, not '" + event + "'");
+        } else if (kind == Kind.ORDER) {
+            fills.accept(new RecordedFill(
+                    true, kind, venue, text(line, "id"), "", trade(line), null, 0, true, false, place));
+        } else {
             Figures figures = (kind == Kind.BUST && !line.has("size")) ? null : figures(line);
-            each.accept(new RecordedFill(
+            fills.accept(new RecordedFill(
                     true,
                     kind,
                     venue,
@@ -146,7 +160,8 @@ final class VenueRecord {
                     figures,
                     time(line),
                     true,
-                    false));
+                    false,
+                    place));
         }
     }
 
@@ -165,11 +180,14 @@ final class VenueRecord {
     }
 
     /** Microseconds have 16 digits from 2001 to 2286. A time in any other unit would fall outside every span. */
-    private static long time(JsonNode line) {
+    private long time(JsonNode line) {
         BigDecimal t = number(line, "t");
         Refusal.require(
                 t.signum() > 0 && t.precision() - t.scale() == MICROS_DIGITS,
                 "t must be microseconds since 1970, which have 16 digits, not '" + text(line, "t") + "'");
+        Refusal.require(t.precision() >= SECONDS_DIGITS, "t is '" + text(line, "t") + "'" + ROUNDED);
+        anyTimed = true;
+        anyFinelyTimed |= t.longValue() % ROUNDED_MICROS != 0;
         return t.longValue();
     }
 
@@ -179,6 +197,8 @@ final class VenueRecord {
 
     private static String text(JsonNode line, String key) {
         Refusal.require(line.hasNonNull(key), key + " is missing");
-        return line.get(key).asText();
+        String text = line.get(key).asText().strip();
+        Refusal.require(text.indexOf('\uFFFD') < 0, key + " is not UTF-8 text");
+        return text;
     }
 }

@@ -1,0 +1,15 @@
+# `reconcile --book` doubled positions
+
+**Found by** model-run testers of the books and of the operator's tools.
+
+**How it showed.** A position of 100 became 200 after a settlement by hand or a raised retention, and with a file in local time, with prefixed ids, or of another venue.
+
+**Cause.** It booked whatever one export lacked. Positions count, or will count, many fills that an export lacks.
+
+**Fix.** `LostChildren` asks the cluster for each fill's order. A fill is booked only if that order is named as lost, or has ended and never had the child. An order that an archive may have removed or skipped now gets the code `not-kept` in place of `lost`, since positions count its fills.
+Nothing is booked from a record that is wrong about a fill which the desk has, or that holds another venue's child. Every other fill is listed with its reason, and with the id under which `admin adjust` would settle it.
+
+**Cost.** One read for each child. A fill that no child of the desk made, such as one from the venue's own site, is now booked by hand.
+The cluster keeps only the id of a lost order. So a record with nothing but lost fills is believed about their sides and sizes, and about their venue unless an alert names one of them.
+
+**Test.** `BookingLostFillsTest` tries every state of a child with every fault in the file. `FinishedOrdersTest` and `LostHistoryTest` check the two codes.

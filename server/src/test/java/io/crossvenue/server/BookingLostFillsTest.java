@@ -1,0 +1,144 @@
+package io.crossvenue.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossvenue.client.ApiClient;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** {@code admin reconcile --book}, with a child in every state, and with every fault in the file. */
+class BookingLostFillsTest {
+    private static final String SPAN = "--partial --from 2030-01-31 --to 2030-02-01";
+    private static final String HEADINGS =
+            "time,venueAt,kind,execId,price,size,fee,childId,venue,symbol,outcome,side,venueOutcome\n";
+    private static final String KNOWN = fill("EXPORTED-1", 1);
+    private static final String LOST = fill("FORGOTTEN-1", 2) + fill("SETTLED-3", 3);
+    private static final String RECORD = KNOWN
+            + LOST
+            + fill("SETTLED-1", 4)
+            + fill("SETTLED-2", 5)
+            + fill("WORKING-1", 6)
+            + fill("REMOVED-1", 7)
+            + fill("UNARCHIVED-1", 8)
+            + fill("made-on-the-site", 9);
+    private static final List<String> RIGHT =
+            List.of("alder 2 reconciled: e2 of FORGOTTEN-1", "alder 3 reconciled: e3 of SETTLED-3");
+
+    @TempDir
+    Path folder;
+
+    @AutoClose
+    private final StubRouter router = new StubRouter(HEADINGS
+            + "2030-01-31T00:00:01Z,2030-01-31T00:00:01Z,fill,e1,0.40,1,0.01,EXPORTED-1,alder,RAIN,yes,buy,yes\n");
+
+    @SuppressWarnings("ImmutableEnumChecker")
+    enum Fault {
+        NONE(record -> record),
+        LOCAL_TIME(record -> record.replace("18960480", "18960552")),
+        PREFIXED_IDS(record -> record.replaceAll("(?m)^(\\d+),", "$1,CROSSVENUE-0:")),
+        OTHER_EXEC_IDS(record -> record.replace(",e", ",x")),
+        OTHER_SIDE(record -> record.replace("buy", "sell")),
+        OTHER_SYMBOL(record -> record.replace("RAIN", "SNOW")),
+        SIZES_IN_HUNDREDTHS(record -> record.replace(",0.01", "00,0.01")),
+        PASTED_TWICE(record -> record + record);
+
+        private final UnaryOperator<String> spoil;
+
+        Fault(UnaryOperator<String> spoil) {
+            this.spoil = spoil;
+        }
+    }
+
+    @BeforeEach
+    void knowOrders() {
+        String ended =
+                "{'contract':'RAIN','status':'cancelled','trimmedChildren':%d,'children':[{'id':'%s','venue':'alder'}]}";
+        router.orders.put("EXPORTED", ended.formatted(0, "EXPORTED-1"));
+        router.orders.put("SETTLED", ended.formatted(1, "SETTLED-2"));
+        router.orders.put("WORKING", "{'contract':'RAIN','status':'working','children':[]}");
+        router.orders.put("FORGOTTEN", "lost");
+        router.orders.put("UNARCHIVED", "not-kept");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void onlyTheFillsOfLostChildrenAreBookedAndEachOnce(Fault fault) throws IOException {
+        book("alder", fault.spoil.apply(RECORD));
+        assertThat(booked()).isSubsetOf(RIGHT);
+
+        assertThat(book("alder", RECORD).out()).contains("Not booked", "2 of the fills");
+        book("alder", fault.spoil.apply(RECORD));
+        book("alder", KNOWN + fault.spoil.apply(LOST));
+        book("birch", fault.spoil.apply(LOST));
+        assertThat(booked()).isEqualTo(RIGHT);
+    }
+
+    @Test
+    void nothingIsBookedFromAnotherVenuesRecord() throws IOException {
+        assertThat(book("birch", RECORD).out()).contains("has alder's child");
+        assertThat(book("birch", KNOWN.replace("18960", "18950") + LOST).out()).contains("has alder's child");
+        router.alerts = "{'by':'alder','text':'alder has 1 child that the log does not: FORGOTTEN-1 (buy RAIN)'}";
+        assertThat(book("birch", LOST).out()).contains("has alder's child");
+
+        assertThat(booked()).isEmpty();
+    }
+
+    @Test
+    void everyFillIsBookedInTheVenuesOrder() throws IOException {
+        List<Integer> sizes = IntStream.rangeClosed(2, 1_100).boxed().toList();
+
+        book(
+                "alder",
+                KNOWN
+                        + sizes.stream()
+                                .map(n -> fill("FORGOTTEN-" + (1 + n % 7), 1_102 - n))
+                                .collect(Collectors.joining()));
+
+        assertThat(router.adjustments)
+                .extracting(row -> row.path("size").asInt())
+                .isEqualTo(sizes);
+    }
+
+    @Test
+    void aBookedFillNoLongerDiffersAndAnUndoneOneIsNotBookedAgain() throws IOException {
+        String record = KNOWN + fill("FORGOTTEN-1", 2);
+        assertThat(book("alder", record).exit()).isOne();
+        assertThat(book("alder", record).exit()).isZero();
+
+        router.adjustments.add(ApiClient.JSON
+                .createObjectNode()
+                .put("id", router.adjustments.get(0).path("id").asText() + "~undo"));
+
+        assertThat(book("alder", KNOWN + LOST).out()).contains("has been undone");
+        assertThat(booked()).hasSize(3).containsAll(RIGHT);
+    }
+
+    private CommandRun book(String venue, String rows) throws IOException {
+        return router.reconcile(
+                SPAN + " --book ann",
+                Files.writeString(folder.resolve(venue + ".csv"), "t,id,execId,contract,side,price,size,fee\n" + rows));
+    }
+
+    private List<String> booked() {
+        return router.adjustments.stream()
+                .map(row -> row.path("venue").asText() + " " + row.path("size").asInt() + " "
+                        + row.path("note").asText())
+                .toList();
+    }
+
+    /** Fill n is of n contracts, in second n of the span. */
+    private static String fill(String childId, int n) {
+        return "%d000000,%s,e%d,RAIN,buy,0.40,%d,0.01\n".formatted(1_896_048_000L + n, childId, n, n);
+    }
+}
