@@ -43,7 +43,10 @@ final class PullCommand extends OperatorCommand {
                                 pulled,
                                 pulled.has("killRequestUnsaved")
                                         ? "The kill request could not be saved ({killRequestUnsaved}). If this router restarts before a leader is back, use: crossvenue admin kill desk"
-                                        : "The desk's kill switch goes on when this router reaches a leader. To trade after that: crossvenue admin unkill desk"));
+                                        : "The desk's kill switch goes on when this router reaches a leader. To trade after that: crossvenue admin unkill desk")
+                        .line(
+                                pulled,
+                                "No kill is saved in the cluster yet. If this router goes down first, new orders can trade until you use: crossvenue admin kill desk"));
         if (!clear) {
             failAfterwards();
         }

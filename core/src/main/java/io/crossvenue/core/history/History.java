@@ -74,7 +74,15 @@ public interface History {
     /** Whether the order is from before a restart, and may have a past at this venue that the log lacks. */
     boolean awaits(Order order, String venue);
 
-    /** Whether the order may send nothing yet, because the shard is closed or a venue that it could have used is awaited. */
+    @Nullable
+    PossiblePull possiblePull();
+
+    default boolean mayHaveBeenPulled(Order order) {
+        PossiblePull pull = possiblePull();
+        return pull != null && pull.holds(order);
+    }
+
+    /** Whether the order may send nothing yet: the shard is closed, a venue that it could have used is awaited, or it {@link #mayHaveBeenPulled}. */
     boolean holds(Order order);
 
     /** An order's stop stands for the cancels of all its children. */

@@ -48,6 +48,7 @@ public final class HistoryIntegrity implements History {
     private boolean mayBePull;
     private ForgottenOrders forgotten;
     private long unnamedMicros;
+    private @Nullable PossiblePull possiblePull;
 
     /** The rest of the ledger. */
     public interface Owner {
@@ -81,6 +82,7 @@ public final class HistoryIntegrity implements History {
         lastLossMicros = state.lastLossMicros();
         forgotten = ForgottenOrders.of(state.forgotten());
         unnamedMicros = state.unnamedMicros();
+        possiblePull = state.possiblePull();
         state.cancels().forEach(this::remember);
     }
 
@@ -98,7 +100,8 @@ public final class HistoryIntegrity implements History {
                 lastLossMicros,
                 mayBePull,
                 forgotten,
-                unnamedMicros);
+                unnamedMicros,
+                possiblePull);
     }
 
     @Override
@@ -189,7 +192,15 @@ public final class HistoryIntegrity implements History {
     }
 
     @Override
+    public @Nullable PossiblePull possiblePull() {
+        return possiblePull;
+    }
+
+    @Override
     public boolean holds(Order order) {
+        if (mayHaveBeenPulled(order)) {
+            return true;
+        }
         if (order.number() > restart.ordersThrough()
                 || (!restart.closed() && restart.unchecked().isEmpty())) {
             return false;
@@ -227,6 +238,11 @@ public final class HistoryIntegrity implements History {
 
     /** A shard that was restored alone copies old revisions, and those are no answer to this loss. */
     public void revised(Desk before, Revision revision) {
+        if (possiblePull != null
+                && revision.atMicros() >= possiblePull.atMicros()
+                && revision.change().equals(new DeskChange.SetKill(Kill.DESK, false))) {
+            possiblePull = null;
+        }
         if (loss == null) {
             return;
         }
@@ -245,6 +261,24 @@ public final class HistoryIntegrity implements History {
             lostThrough = ledger.lastNumber();
             goOn();
         }
+    }
+
+    /** A doubt that no venue has lessened keeps its time, so that a newer child cannot rule out the earlier pull. */
+    public boolean majorityReturned(long atMicros) {
+        long sinceMicros =
+                possiblePull != null && possiblePull.unpulled().isEmpty() ? possiblePull.atMicros() : atMicros;
+        return doubt(new PossiblePull(sinceMicros, ledger.lastNumber(), List.of()));
+    }
+
+    /** At one venue, or at all if that is null. */
+    public boolean pullRuledOut(@Nullable String venue) {
+        return possiblePull != null && doubt(venue == null ? null : possiblePull.ruledOutAt(venue));
+    }
+
+    private boolean doubt(@Nullable PossiblePull next) {
+        possiblePull = next;
+        ledger.rulesChanged();
+        return true;
     }
 
     private void goOn() {

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param mayBePull the only sign of {@code loss} is a cancel that the log lacks
  * @param forgotten see {@link ForgottenOrders}
  * @param unnamedMicros an order that was lost before this time may be missing from {@code forgotten}
+ * @param possiblePull null unless orders wait for one to be ruled out
  */
 public record HistoryState(
         long beganMicros,
@@ -37,9 +38,10 @@ public record HistoryState(
         long lastLossMicros,
         boolean mayBePull,
         List<Long> forgotten,
-        long unnamedMicros) {
+        long unnamedMicros,
+        @Nullable PossiblePull possiblePull) {
     public static final HistoryState NONE =
-            new HistoryState(0, 0, List.of(), Restart.NONE, 0, 0, null, List.of(), 0, 0, false, List.of(), 0);
+            new HistoryState(0, 0, List.of(), Restart.NONE, 0, 0, null, List.of(), 0, 0, false, List.of(), 0, null);
 
     public HistoryState {
         forgotten = Objects.requireNonNullElse(forgotten, List.of());

@@ -7,6 +7,7 @@ import io.crossvenue.core.desk.DeskChanges;
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.gateway.Gateway;
 import io.crossvenue.core.history.HistoryState;
+import io.crossvenue.core.history.PossiblePull;
 import io.crossvenue.core.lead.jobs.Decisions;
 import io.crossvenue.core.lead.jobs.LeaderFailures;
 import io.crossvenue.core.lead.jobs.LeaderListener;
@@ -115,6 +116,9 @@ final class ChildReports implements Gateway.Listener {
         if (before == null || !before.venue().equals(venue)) {
             return null;
         }
+        if (showsLiveSinceOutage(venue, report)) {
+            cancels.outlastedOutage(before);
+        }
         if (report.cancelledOnRequest()) {
             cancels.cancelledOnRequest(order, before, report.queryId() == 0);
         } else if (report.state() == ChildState.CANCELLED && report.reason().equals(VenueReport.Found.UNEXPLAINED)) {
@@ -146,6 +150,16 @@ final class ChildReports implements Gateway.Listener {
             routing.effects.reported(order, before, after, when);
         }
         return after;
+    }
+
+    /** A report that nobody asked for has the time of its event, and a child that was cancelled then was live. */
+    private boolean showsLiveSinceOutage(String venue, VenueReport.Found report) {
+        PossiblePull pull = proposals.ledger().history().possiblePull();
+        return pull != null
+                && report.queryId() == 0
+                && report.cancelledOnRequest()
+                && liquidity.gateway(venue).firstArrivalMicros() - report.asOfMicros()
+                        <= proposals.atMicros() - pull.atMicros();
     }
 
     @Override

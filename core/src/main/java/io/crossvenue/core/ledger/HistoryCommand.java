@@ -1,6 +1,7 @@
 package io.crossvenue.core.ledger;
 
 import io.crossvenue.core.history.HistoryIntegrity;
+import io.crossvenue.core.history.PossiblePull;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -106,6 +107,22 @@ public sealed interface HistoryCommand extends Command {
         @Override
         public boolean applyTo(Ledger ledger, long atMicros) {
             return ledger.integrity().archiveLost(through, venues, atMicros);
+        }
+    }
+
+    /** The shard has been without a majority, and not every router has said that it made no pull. See {@link PossiblePull}. */
+    record MajorityReturned() implements HistoryCommand {
+        @Override
+        public boolean applyTo(Ledger ledger, long atMicros) {
+            return ledger.orders().openCount() > 0 && ledger.integrity().majorityReturned(atMicros);
+        }
+    }
+
+    /** A child has outlasted the outage at this venue. With no venue, every router has said that it made no pull. */
+    record PullRuledOut(@Nullable String venue) implements HistoryCommand {
+        @Override
+        public boolean applyTo(Ledger ledger, long atMicros) {
+            return ledger.integrity().pullRuledOut(venue);
         }
     }
 

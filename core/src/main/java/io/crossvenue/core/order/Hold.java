@@ -28,7 +28,9 @@ public enum Hold {
     /** More orders expire with it than could be cancelled in time, so it only takes, or rests where its venue will end it. */
     EXPIRING,
     /** It is withdrawn while the routers' clocks disagree on whether it has expired. */
-    CLOCKS_DISAGREE;
+    CLOCKS_DISAGREE,
+    /** It is from before a loss of the majority, and a router that is still away may have pulled the desk's children. */
+    POSSIBLE_PULL;
 
     /** Whether an order with this hold may not leave the child resting. */
     public static boolean withdraws(@Nullable Hold hold, Intent child) {

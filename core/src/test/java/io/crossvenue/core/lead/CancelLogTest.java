@@ -225,12 +225,19 @@ class CancelLogTest {
     }
 
     @Test
-    void aPullGoesUnnoticedIfItsOnlyChildWasAlreadyBeingRecalled() {
+    void aRecalledChildThatAPullMayHaveCancelledWaitsForASignFromItsOwnVenue() {
         long order = shard.restOnA();
         shard.amend(order, new Amendment("r1", 0, 5_000));
-        confirmCancel();
-        shard.waitMillis(2_000);
+        shard.waitMillis(1_000);
+        shard.leader.propose(new HistoryCommand.MajorityReturned());
+        shard.leader.propose(new HistoryCommand.PullRuledOut("B"));
 
+        shard.a.answers(CANCELLED, 0);
+        shard.waitMillis(2_000);
+        assertThat(shard.order(order).children()).hasSize(1);
+
+        shard.leader.propose(new HistoryCommand.PullRuledOut("A"));
+        shard.waitMillis(100);
         assertThat(shard.order(order).children()).hasSize(2);
     }
 

@@ -35,8 +35,8 @@ public final class ClusterClock {
     /** @param askedNs by the asker's monotonic clock */
     record Question(long askedNs) {}
 
-    /** A router's wall clock at the moment of sending, and the agreed time if it has one, else 0. */
-    record Reading(long askedNs, long wallMicros, long agreedMicros) {}
+    /** A router's wall clock at the moment of sending, and the agreed time if it has one, else 0. For the flag, see {@link RouterContact#rulesOutAPull}. */
+    record Reading(long askedNs, long wallMicros, long agreedMicros, boolean pulling) {}
 
     public ClusterClock(Loop loop, Membership membership) {
         this.loop = loop;
@@ -97,7 +97,8 @@ public final class ClusterClock {
     private void answer(Link link, Question question) {
         long agreed = cluster.agreedOffsetMicros();
         long agreedMicros = agreed == MajorityClock.UNKNOWN ? 0 : loop.nowNs() / 1_000 + agreed;
-        link.send(Codec.encode(new Reading(question.askedNs(), loop.wallMicros(), agreedMicros)));
+        link.send(Codec.encode(new Reading(
+                question.askedNs(), loop.wallMicros(), agreedMicros, contact.isPulling(membership.self()))));
     }
 
     private void update() {
@@ -146,6 +147,7 @@ public final class ClusterClock {
             if (reading.agreedMicros() != 0) {
                 toldOffsetMicros = Math.max(toldOffsetMicros, offsetOf(reading.agreedMicros()));
             }
+            contact.pulling(link.router(), reading.pulling());
             contact.answered(link.router(), reading.askedNs());
             boolean first = !others.containsKey(link.router());
             others.computeIfAbsent(link.router(), router -> new PeerClock())

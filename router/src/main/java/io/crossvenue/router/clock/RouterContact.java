@@ -3,6 +3,8 @@ package io.crossvenue.router.clock;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +16,7 @@ public final class RouterContact {
     /** By router, when the last question that it answered was asked. */
     private final Map<Integer, Long> askedNs = new HashMap<>();
 
+    private final Set<Integer> pulling = ConcurrentHashMap.newKeySet();
     private volatile @Nullable Span unbroken;
 
     private record Span(long sinceNs, long untilNs) {}
@@ -29,6 +32,24 @@ public final class RouterContact {
         return span == null || now - span.untilNs >= 0 ? 0 : now - span.sinceNs;
     }
 
+    /** Whether every router is in touch, and none has a pull for which the kill switch has yet to go on. */
+    public boolean rulesOutAPull() {
+        return unbrokenForNs() > 0 && pulling.isEmpty();
+    }
+
+    /** The router may be this one. */
+    public void pulling(int router, boolean killUnsaved) {
+        if (killUnsaved) {
+            pulling.add(router);
+        } else {
+            pulling.remove(router);
+        }
+    }
+
+    boolean isPulling(int router) {
+        return pulling.contains(router);
+    }
+
     void answered(int router, long questionNs) {
         askedNs.put(router, questionNs);
     }
@@ -36,6 +57,7 @@ public final class RouterContact {
     void lost(int router) {
         askedNs.remove(router);
         unbroken = null;
+        pulling.remove(router);
     }
 
     void check(List<Integer> others) {

@@ -31,12 +31,14 @@ final class KillRequest {
     private final Path folder;
     private final Supplier<Front> front;
     private final Executor worker;
+    private final Consumer<Boolean> pending;
 
     /** Who asked; empty if nobody has. */
     private String by = "";
 
     /** Call it from outside any loop. Everything else is on the loop, to which the front belongs too. */
-    KillRequest(Host host, Loop loop, Path dataDir, Supplier<Front> front) {
+    KillRequest(Host host, Loop loop, Path dataDir, Supplier<Front> front, Consumer<Boolean> pending) {
+        this.pending = pending;
         this.host = host;
         this.loop = loop;
         this.dataDir = dataDir;
@@ -75,6 +77,7 @@ final class KillRequest {
     private void start(String operator) {
         if (by.isEmpty()) {
             by = History.PULL_BY + operator;
+            pending.accept(true);
             LOG.warn("After a {}, this router turns on the desk's kill switch as soon as it reaches a leader", by);
             submit();
         }
@@ -91,6 +94,7 @@ final class KillRequest {
                     || (before > 0 && desk.revision() > before && desk.kills().contains(Kill.DESK))) {
                 LOG.warn("The desk's kill switch is on, after a {}", by);
                 by = "";
+                pending.accept(false);
                 worker.execute(this::delete);
             } else {
                 loop.schedule(RETRY_NS, this::submit);

@@ -33,7 +33,13 @@ final class Pull {
         this.context = context;
         this.loop = loop;
         this.front = front;
-        killRequest = new KillRequest(context.host(), loop, context.settings().dataDir(), front);
+        int self = context.settings().membership().self();
+        killRequest = new KillRequest(
+                context.host(),
+                loop,
+                context.settings().dataDir(),
+                front,
+                pending -> context.clock().contact().pulling(self, pending));
         known = new KnownVenues(context.host(), context.settings().dataDir());
     }
 

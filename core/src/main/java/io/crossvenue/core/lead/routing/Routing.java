@@ -244,7 +244,7 @@ public final class Routing implements Decisions.Decider {
             holds.followHalts(order);
         }
         if (routes && inTime && proposals.ledger().history().holds(order)) {
-            awaitLists(order, work, leftNs);
+            awaitHistory(order, work, leftNs);
         } else if (routes && inTime && !listener.deskCaughtUp()) {
             scheduler.later(order, work, RETRY_NS);
         } else if (routes && inTime) {
@@ -400,12 +400,15 @@ public final class Routing implements Decisions.Decider {
         }
     }
 
-    /** The order is from before a start with no witness, and a venue has yet to say that the log knows all its children. */
-    private void awaitLists(Order order, OrderWork work, long leftNs) {
+    /** The order is from before an outage, and the log may not know all that became of it. */
+    private void awaitHistory(Order order, OrderWork work, long leftNs) {
         if (order.terms().immediate()) {
             scheduler.later(order, work, leftNs);
         } else {
-            holds.unplaced(order, work, Hold.NO_VENUE);
+            holds.unplaced(
+                    order,
+                    work,
+                    proposals.ledger().history().mayHaveBeenPulled(order) ? Hold.POSSIBLE_PULL : Hold.NO_VENUE);
         }
     }
 

@@ -5,6 +5,7 @@ import io.crossvenue.core.gateway.Gateway;
 import io.crossvenue.core.gateway.MassStatus;
 import io.crossvenue.core.history.History;
 import io.crossvenue.core.history.HistoryState;
+import io.crossvenue.core.history.PossiblePull;
 import io.crossvenue.core.ledger.HistoryCommand;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.ledger.ShardCommand;
@@ -72,6 +73,8 @@ final class VenueAudit implements MassStatus.Reader {
 
     private long forgottenListed;
     private long skippedToMicros;
+    /** The one that was in force when this list began. */
+    private @Nullable PossiblePull pullAtBeginning;
 
     /** What the archive says of a child whose order is not in the ledger. */
     private enum Finding {
@@ -103,7 +106,7 @@ final class VenueAudit implements MassStatus.Reader {
 
     /** A new leader that has no loss warning first gets trading going again. */
     void start() {
-        if (urgent()) {
+        if (urgent() || history().possiblePull() != null) {
             read();
         } else {
             startAfter(SOON_NS);
@@ -133,6 +136,7 @@ final class VenueAudit implements MassStatus.Reader {
                 ? checkpoint.throughMicros()
                 : venueMicros - (term.wallMicros() - history().beganMicros()) - History.LIST_MARGIN_MICROS;
         forgottenListed = 0;
+        pullAtBeginning = history().possiblePull();
         fromMicros = Math.max(Math.max(since, skippedToMicros), venueMicros - keptMicros);
         return fromMicros;
     }
@@ -175,6 +179,9 @@ final class VenueAudit implements MassStatus.Reader {
         long number = numberOf(listed);
         Order order = ahead().orders().byNumber(number);
         Child child = childOf(order, listed);
+        if (child != null && listed.open() && followsOutage()) {
+            term.leader.outlastedOutage(child);
+        }
         if (order != null && order.hasTrimmed(venue, listed.childId())) {
             trimmed(listed);
         } else if (order != null && child == null) {
@@ -190,6 +197,11 @@ final class VenueAudit implements MassStatus.Reader {
         } else if (order == null && needsArchive(number, listed)) {
             evicted.add(listed);
         }
+    }
+
+    private boolean followsOutage() {
+        PossiblePull pull = history().possiblePull();
+        return pull != null && pullAtBeginning != null && pull.atMicros() == pullAtBeginning.atMicros();
     }
 
     /** Such a venue can never show that nothing was lost, so each start with no witness waits for its waiver. */

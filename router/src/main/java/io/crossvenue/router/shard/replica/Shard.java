@@ -78,6 +78,7 @@ public final class Shard implements StateMachine {
     private final StateCheck check;
     private final DeskCatchUp deskCatchUp;
     private final TermStart termStart;
+    private final OutageWatch outages;
     private Ledger ledger;
     private Desk newestDesk = Desk.EMPTY;
     private @Nullable LeaderService service;
@@ -144,6 +145,7 @@ public final class Shard implements StateMachine {
                         CallEnvelope.service(ids.shard()),
                         loop,
                         () -> EncodedLink.handler(CallEnvelope.class, fronts.accept()));
+        outages = new OutageWatch(loop, replica::status, () -> ifLeading(this::afterOutage));
         LeaderFailures failures = new LeaderFailures();
         termStart = new TermStart(
                 context,
@@ -183,6 +185,7 @@ public final class Shard implements StateMachine {
     public void apply(long term, byte[] bytes) {
         CommandBatch entry = Codec.decode(bytes, CommandBatch.class);
         lastEntryMicros = entry.atMicros();
+        outages.applied(term);
         entry.commands().forEach(command -> apply(command, entry.atMicros()));
         AppliedEntry applied = effects.take(entry.atMicros());
         if (applied.rulesChanged()) {
@@ -274,12 +277,20 @@ public final class Shard implements StateMachine {
         LeaderService leading = new LeaderService(context, term, ledger, market, archive);
         service = leading;
         leading.history.reopening().onChange(fronts::announce);
+        if (outages.unhandled()) {
+            afterOutage(leading);
+        }
         leading.history.start(replica.lossWarnings(), lastEntryMicros);
         ArchiveCheck.start(leading.term, archive, replica, leading.history);
         leading.term.logOn(ledger.desk());
         fronts.announce();
         leading.desk.start(newestDesk);
         deskSource.publish();
+    }
+
+    private void afterOutage(LeaderService leading) {
+        leading.history.majorityReturned();
+        leading.term.whenCommitted(outages::handled);
     }
 
     @Override

@@ -147,7 +147,7 @@ final class TermStart {
             });
             return;
         }
-        abandon = () -> {};
         serve.accept(term);
+        abandon = () -> {};
     }
 }

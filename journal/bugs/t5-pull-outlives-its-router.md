@@ -1,0 +1,13 @@
+# A pull was undone if the log explained all its cancels
+
+**Found by** a model-run tester of recovery, on real processes. Release 0.5.0 listed it as a limit.
+
+**How it showed.** A bid was amended while its venue was away, and two routers stopped. The third pulled the child, and died. The other two came back, rested the bid again, and it filled.
+
+**Cause.** The amendment's cancel was in the log. Only the dead router knew that the one which reached the venue was the pull's.
+
+**Fix.** After a loss of the majority, older orders [wait until a pull is ruled out](../possible-pulls.md).
+
+**Cost.** With a router still away, they wait for one list. If no child has outlasted the outage, they wait for that router or an operator.
+
+**Test.** `PullOutlivesItsRouterTest`, and `CancelLogTest.aRecalledChildThatAPullMayHaveCancelledWaitsForASignFromItsOwnVenue`.

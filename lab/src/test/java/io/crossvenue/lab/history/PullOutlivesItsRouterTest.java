@@ -1,0 +1,161 @@
+package io.crossvenue.lab.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.Kill;
+import io.crossvenue.core.order.Amendment;
+import io.crossvenue.core.order.Hold;
+import io.crossvenue.core.order.OrderRef;
+import io.crossvenue.core.order.Status;
+import io.crossvenue.venue.config.Fault;
+import io.crossvenue.venue.config.Faults;
+import io.crossvenue.venue.config.VenueEvent;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Only the router that pulls knows of it. The others come back while that one is down. */
+class PullOutlivesItsRouterTest {
+    private final Routers routers = Routers.trading(1);
+    private final Routers.Node third = routers.follower();
+
+    /** How the order stands when the majority is lost. */
+    private enum State {
+        RESTING,
+        /** An amendment has logged its child's cancel, which has not left. */
+        RECALLED,
+        UNACKNOWLEDGED,
+        NO_CHILD
+    }
+
+    private enum Loss {
+        CRASH,
+        PARTITION,
+        PAUSE
+    }
+
+    static Stream<Arguments> everyStateAndLoss() {
+        return Stream.of(State.values())
+                .flatMap(state -> Stream.of(Loss.values()).map(loss -> Arguments.of(state, loss)));
+    }
+
+    @ParameterizedTest
+    @MethodSource("everyStateAndLoss")
+    void anOrderTradesNoMoreAndTheDeskStopsWhenThatRouterReturns(State state, Loss loss) {
+        place(state);
+        long children = routers.childrenAtVenue();
+
+        outage(loss, true);
+
+        assertThat(routers.childrenAtVenue()).isEqualTo(children);
+        third.start();
+        routers.runFor(5_000);
+        assertThat(routers.childrenAtVenue()).isEqualTo(children);
+        assertThat(routers.order("o").status()).isEqualTo(Status.CANCELLED);
+        assertThat(routers.ask(front -> front.health(0)).kills()).containsExactly(Kill.DESK);
+    }
+
+    @ParameterizedTest
+    @EnumSource(Loss.class)
+    void withNoPullALiveChildLetsTheOrderGoOnWithoutAnOperator(Loss loss) {
+        place(State.RECALLED);
+
+        outage(loss, false);
+
+        assertThat(routers.order("o").terms().limit()).isEqualTo(3_000);
+        assertThat(routers.liveAtVenue()).isEqualTo(1);
+    }
+
+    @Test
+    void soDoesAnotherOrdersChild() {
+        routers.rest("other");
+        place(State.NO_CHILD);
+
+        outage(Loss.CRASH, false);
+
+        assertThat(routers.liveAtVenue()).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void withNoSuchSignItWaitsForThatRouterOrAnOperatorWhileNewOrdersTrade(boolean routerReturns) {
+        place(State.NO_CHILD);
+        outage(Loss.CRASH, false);
+        routers.leader().router.handOver();
+        routers.runFor(3_000);
+        assertThat(routers.order("o").hold()).isEqualTo(Hold.POSSIBLE_PULL);
+        assertThat(routers.ask(front -> front.health(0)).alerts())
+                .anyMatch(alert -> alert.text().contains("admin unkill desk"));
+        assertThat(routers.trade("new", 10).filled()).isEqualTo(10_00);
+
+        if (routerReturns) {
+            third.start();
+        } else {
+            routers.ask(front -> front.change("ops", new DeskChange.SetKill(Kill.DESK, false)));
+        }
+
+        routers.await(() -> routers.liveAtVenue() == 1);
+    }
+
+    @Test
+    void theLossOfAMinorityHoldsNothing() {
+        third.host.kill();
+        third.start();
+        routers.awaitReady();
+        place(State.NO_CHILD);
+
+        routers.leader().host.kill();
+
+        routers.await(() -> routers.liveAtVenue() == 1);
+    }
+
+    private void place(State state) {
+        if (state == State.RESTING || state == State.RECALLED) {
+            routers.rest("o");
+        }
+        if (state == State.UNACKNOWLEDGED) {
+            routers.play(
+                    new VenueEvent.SetFaults(Faults.NONE.with(Fault.LOST_ACK, 1).with(Fault.LOST_ANSWER, 1), 2.0));
+        } else {
+            routers.play(new VenueEvent.Cut(2.0));
+        }
+        if (state == State.RECALLED) {
+            routers.ask(front ->
+                    front.amend(Routers.ANN, new OrderRef.ByKey(Routers.key("o")), new Amendment("r1", 0, 3_000)));
+        } else {
+            routers.ask(front -> front.submit(Routers.key("o"), Routers.RESTING));
+        }
+        routers.runFor(200);
+    }
+
+    /** The other two routers are away for five seconds or more, and the third dies before they return. */
+    private void outage(Loss loss, boolean pulls) {
+        List<Routers.Node> others = routers.others(third);
+        others.forEach(
+                switch (loss) {
+                    case CRASH -> node -> node.host.kill();
+                    case PARTITION -> routers::partition;
+                    case PAUSE -> node -> node.host.pause();
+                });
+        routers.runFor(5_000);
+        if (pulls) {
+            routers.result(third.router.pull("ops"));
+            routers.await(() -> routers.result(third.router.pullReport()).done());
+            assertThat(routers.liveAtVenue()).isZero();
+        }
+        third.host.kill();
+        others.forEach(
+                switch (loss) {
+                    case CRASH -> Routers.Node::start;
+                    case PARTITION -> node -> routers.world.healAll();
+                    case PAUSE -> node -> node.host.resume();
+                });
+        routers.runFor(10_000);
+    }
+}
