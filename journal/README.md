@@ -65,6 +65,8 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [Coming back from a power cut of all](power-cut.md)
 - [The Raft library, and how much of it we use](raft-library.md)
 - [Readiness after a start, and a pull's cancels](ready-and-pulls.md)
+- [A pull that only a dead router knows of](possible-pulls.md)
+- [What a throw in a leader ends](failures-of-a-leader.md)
 - [Reconciling after random faults](reconciling-after-faults.md)
 - [Leads about recovery, and what became of them](recovery-leads.md)
 - [Recovering a replica that may have forgotten](recovery.md)
