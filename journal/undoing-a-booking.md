@@ -5,11 +5,11 @@
 | Option | Why not, or why |
 |---|---|
 | Book the whole history again | It is exact, but the ledger cannot read the archive, and retention removes the history. Not tried. |
-| Keep each position's last few bookings | Every change of an order rewrites its position's row, and older trades would still need a second mechanism. Not tried. |
 | Record the size and cost held before each booking | It brings closed size back at its own cost. It cannot tell how much of a purchase is still held, so busting one that was sold still moves the cost of later ones. |
-| **Also record a running turnover** | Chosen. A close takes the same share of every earlier purchase. The position adds up the logarithms of those shares, and the rise since a purchase gives the share of it that is left. |
+| Also record a running turnover | A close takes the same share of every earlier purchase. The position adds up the logarithms of those shares, and the rise since a purchase gives the share of it that is left. We first stopped here, and a tester soon showed [errors as large as the first](bugs/bust-after-later-closes.md) with four trades. |
+| **Also list each position's latest trades** | Chosen. A correction edits the list and books it again. Every change of an order copies the list, so it holds only 100 to 128 trades. An older trade is corrected by its record, in the cost from before the list. |
 
-**What is exact.** Size, cash and total profit always are. The cost equals that of the corrected history, to within rounding, if nothing in the position has been corrected since the trade, and, for a bust, if no later trade closes size in either history. `RandomBooksTest` checks that against a list of every booking.
+**What is exact.** Size, cash and total profit always are. The cost equals that of the corrected history, to within rounding, as long as every corrected trade was among its position's last 100. For an older one it does if nothing else in the position has been corrected since, and, for a bust, if no later trade closes size in either history. `RandomBooksTest` checks that against a list of every booking.
 
 **What is not.** Otherwise the rule is fixed, but a replay would split the profit differently until the position is next flat. What is left of a busted purchase comes out at its price, and the sales that had closed the rest now close other size at the present average. If there is none, they open a short at the average price of the last unbroken run of sales. A busted sale brings its contracts back at the cost that it recorded, even if their purchase has been corrected since.
 

@@ -8,6 +8,6 @@
 
 **Fix.** A venue takes no other symbol while anyone has unpaid size on it. The shard remembers each removed symbol, so that one can return. Size that was booked by hand on a venue with no symbol allows its first.
 
-**Cost.** Correcting a symbol under which size is held now takes two adjustments.
+**Cost.** Correcting a symbol under which size is held now takes two adjustments, and [a wait](bust-after-a-new-symbol.md) if it has traded.
 
 **Test.** `ContractLifeTest.sizeOnAVenueKeepsOutEverySymbolThereButTheOneThatItIsHeldUnder`.

@@ -25,7 +25,7 @@ public final class ChildFormat {
 
     /** Added to the code of a fill's liquidity if a {@link Basis} follows. */
     private static final int HELD = 64;
-    /** Added in its place if that has its turnover, and the overall one follows unless it is the same. */
+    /** Added in its place if that has all its parts, and the overall one follows unless it is the same. */
     private static final int BOTH_HELD = 32;
 
     private ChildFormat() {}
@@ -158,7 +158,7 @@ public final class ChildFormat {
         out.time(fill.venueAtMicros(), parent.createdAtMicros());
         Basis held = fill.heldBefore();
         Basis overall = fill.heldOverall();
-        boolean both = overall != null || (held != null && held.turnover() != 0);
+        boolean both = overall != null || (held != null && (held.turnover() != 0 || held.trades() != 0));
         out.code(StoredCodes.LIQUIDITY.of(fill.liquidity()) | (both ? BOTH_HELD : held == null ? 0 : HELD));
         if (both) {
             boolean same = Objects.equals(held, overall);
@@ -172,11 +172,14 @@ public final class ChildFormat {
     }
 
     private static void basis(ByteWriter out, Basis basis) {
-        out.signedSize(basis.size()).signed(basis.micros()).number(basis.turnover());
+        out.signedSize(basis.size())
+                .signed(basis.micros())
+                .number(basis.turnover())
+                .number(basis.trades());
     }
 
     private static Basis basis(ByteReader in) {
-        return new Basis(in.signedSize(), in.signed(), in.number());
+        return new Basis(in.signedSize(), in.signed(), in.number(), in.number());
     }
 
     static Fill fill(ByteReader in, List<Child> children, long base, long parentVersion) {
@@ -196,7 +199,7 @@ public final class ChildFormat {
         boolean both = (code & BOTH_HELD) != 0;
         Basis held = both
                 ? in.optional(ChildFormat::basis)
-                : (code & HELD) == 0 ? null : new Basis(in.signedSize(), in.signed(), 0);
+                : (code & HELD) == 0 ? null : new Basis(in.signedSize(), in.signed(), 0, 0);
         return new Fill(
                 childId,
                 execId,

@@ -25,8 +25,8 @@ public record Cost(long size, long basisMicros, long boughtMicros, long soldMicr
         this(size, basisMicros, 0, 0, 0, 0);
     }
 
-    Basis basis() {
-        return new Basis(size, basisMicros, turnover);
+    Basis basis(long trades) {
+        return new Basis(size, basisMicros, turnover, trades);
     }
 
     /** A trade that crosses zero closes all that is held, and opens the rest at its own price. */
@@ -95,7 +95,7 @@ public record Cost(long size, long basisMicros, long boughtMicros, long soldMicr
                 blend(boughtMicros, size > 0 ? heldMicros : priceMicros, closing),
                 blend(soldMicros, size > 0 ? priceMicros : heldMicros, closing),
                 closes(left) ? 0 : closed + closing,
-                turnoverAfter(basis(), traded));
+                turnoverAfter(basis(0), traded));
     }
 
     /** Takes out size that a trade opened. Later trades have closed all but a share of it, and now close other size or open some. */

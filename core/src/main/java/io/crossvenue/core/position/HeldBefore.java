@@ -32,11 +32,11 @@ public final class HeldBefore {
     }
 
     private Fill record(Fill trade, Posting posting) {
-        Basis onVenue = position.costOn(trade.venue()).basis();
+        Basis onVenue = position.basisOn(trade.venue());
         if (!recordsOn.test(trade.venue())) {
-            return trade.onto(onVenue.size() == 0 ? null : new Basis(onVenue.size(), onVenue.micros(), 0), null);
+            return trade.onto(onVenue.size() == 0 ? null : new Basis(onVenue.size(), onVenue.micros(), 0, 0), null);
         }
-        Basis overall = position.cost().basis();
+        Basis overall = position.basis();
         position = position.after(posting);
         return trade.onto(onVenue, overall.equals(onVenue) ? onVenue : overall);
     }

@@ -24,12 +24,17 @@ final class PositionFormat {
      * @param records whether to write what 0.6.0 added
      */
     static byte[] write(TraderPosition position, List<String> venues, boolean records) {
-        ByteWriter out = new ByteWriter(USUAL_BYTES);
+        ByteWriter out = new ByteWriter(USUAL_BYTES + position.recent().packed().length);
         if (records) {
             for (byte mark : WITH_RECORDS) {
                 out.code(mark);
             }
             out.number(position.bookedMicros()).list(position.carriedOn(), ByteWriter::text);
+            RecentTrades recent = position.recent();
+            out.number(recent.first())
+                    .number(recent.count())
+                    .list(recent.before(), (to, cost) -> cost(to, cost, true))
+                    .block(recent.packed());
         }
         cost(out, position.cost(), records).number(position.parts().size());
         for (TraderPosition.Part part : position.parts()) {
@@ -39,6 +44,9 @@ final class PositionFormat {
             cost(out.number(venues.indexOf(part.venue())), part.cost(), records)
                     .signed(part.cashMicros())
                     .signed(part.feesMicros());
+            if (records) {
+                out.time(part.filledMicros(), position.bookedMicros());
+            }
         }
         return out.signedSize(position.carried())
                 .size(position.ordered().buy())
@@ -59,14 +67,22 @@ final class PositionFormat {
         }
         long bookedMicros = records ? in.number() : 0;
         List<String> carriedOn = records ? in.list(ByteReader::text) : List.of();
+        RecentTrades recent = records
+                ? new RecentTrades(in.number(), in.intNumber(), in.list(from -> cost(from, true)), in.block())
+                : RecentTrades.NONE;
         return new TraderPosition(
                 cost(in, records),
                 in.list(from -> new TraderPosition.Part(
-                        venues.get(from.intNumber()), cost(from, records), from.signed(), from.signed())),
+                        venues.get(from.intNumber()),
+                        cost(from, records),
+                        from.signed(),
+                        from.signed(),
+                        records ? from.time(bookedMicros) : 0)),
                 in.signedSize(),
                 new OpenSizes(in.size(), in.size(), in.size(), in.size()),
                 bookedMicros,
-                carriedOn);
+                carriedOn,
+                recent);
     }
 
     private static ByteWriter cost(ByteWriter out, Cost cost, boolean records) {

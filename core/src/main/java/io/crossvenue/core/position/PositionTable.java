@@ -136,7 +136,7 @@ final class PositionTable {
             if (records && figures.unpaid().isPresent()) {
                 unpaid.add(trader);
             } else {
-                change(trader, keptAs, kept -> kept.hasTraded() ? kept : last);
+                change(trader, keptAs, kept -> kept.hasTraded() ? kept : last.retiredWith(results));
                 addToTotal(trader, RetiredTotal.of(figures));
                 change(trader, contract, TraderPosition::onlyOpenOrders);
             }

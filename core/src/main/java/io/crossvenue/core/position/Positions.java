@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -118,13 +119,14 @@ public final class Positions {
                 venue -> table.keepsRecords()
                         && start != null
                         && (!start.carries(order)
-                                || placedOn(venue, desk.adjustments().of(trader, contract))));
+                                || placedOn(venue, held, desk.adjustments().of(trader, contract))));
     }
 
-    /** Whether carried size has been given this venue. */
-    private static boolean placedOn(String venue, List<Adjustment> booked) {
+    /** Whether carried size has been given this venue. Parts that offset each other get theirs by ordinary adjustments. */
+    private static boolean placedOn(String venue, TraderPosition held, List<Adjustment> booked) {
         return booked.stream()
-                        .filter(each -> each.carried() && each.venue().equals(venue))
+                        .filter(each -> (each.carried() || held.carried() == 0)
+                                && each.venue().equals(venue))
                         .mapToLong(Adjustment::size)
                         .sum()
                 != 0;
@@ -192,8 +194,18 @@ public final class Positions {
         return Optional.empty();
     }
 
-    /** Names an unpaid position on the venue that was not traded under this symbol. Empty if there is none. */
-    public Optional<String> heldUnderAnother(String symbol, String venue, Contract contract, Desk desk) {
+    /** Names a trader who has had a fill or a correction on one of these venues since the time. Empty if there is none. */
+    public Optional<String> filledSince(long micros, String contract, Predicate<String> venues) {
+        return in(contract).traders().stream()
+                .flatMap(trader -> of(trader, contract).parts().stream()
+                        .filter(part -> venues.test(part.venue()) && part.filledMicros() > Math.max(0, micros))
+                        .map(part -> trader + " has a fill on " + part.venue() + " that may yet be busted"))
+                .findFirst();
+    }
+
+    /** Names an unpaid position on the venue, or a fill since the time, that is not of this symbol. Empty if there is none. */
+    public Optional<String> heldUnderAnother(
+            String symbol, String venue, Contract contract, Desk desk, long sinceMicros) {
         String name = contract.name();
         String last = contract.on(venue) == null ? removedSymbols.of(name, venue) : contract.symbolOn(venue);
         if (symbol.equals(last) || desk.ends().resolution(name).on(venue) != null) {
@@ -215,7 +227,7 @@ public final class Positions {
                 return Optional.of(trader + " holds " + Sizes.text(held) + " on " + venue);
             }
         }
-        return Optional.empty();
+        return filledSince(sinceMicros, name, venue::equals);
     }
 
     /** Books the desk's adjustments and the orders in memory, unless positions have already begun. Returns whether it did. */
@@ -325,7 +337,7 @@ public final class Positions {
                                     trade.posting().size(),
                                     trade.order().key().contract(),
                                     desk)
-                            : position.after(trade.posting()))
+                            : position.after(trade.posting(), trade.fill().atMicros()))
                     .bookedAt(trade.fill().atMicros());
             if (table.keepsRecords()) {
                 tradedMicros = trade.fill().atMicros();
@@ -352,8 +364,8 @@ public final class Positions {
                                 adjustment.id(),
                                 tradedVersion,
                                 ++adjustmentCount,
-                                position.costOn(trade.venue()).basis(),
-                                position.cost().basis())));
+                                position.basisOn(trade.venue()),
+                                position.basis())));
             }
             return plusCarried(
                             position.after(posting),

@@ -86,14 +86,35 @@ record Posting(@Nullable Booking was, Booking now, List<Lot> lots) {
             return held.correctedWithoutRecord(was, now);
         }
         Cost cost = held;
-        List<Lot> left = cutTo(now.size(), lots);
-        for (int i = lots.size() - 1; i >= 0; i--) {
-            long size = lots.get(i).size;
-            Basis basis = Objects.requireNonNull(before.apply(lots.get(i)));
-            cost = cost.reprice(basis, size, now.price() - was.price())
-                    .bust(basis, size, left.get(i).size, now.price());
+        for (Posting piece : byLot()) {
+            Lot lot = piece.lots.get(0);
+            Basis basis = Objects.requireNonNull(before.apply(lot));
+            cost = cost.reprice(basis, lot.size, now.price() - was.price())
+                    .bust(basis, lot.size, piece.now.size(), now.price());
         }
-        return Math.abs(now.size()) > Math.abs(was.size()) ? cost.trade(size(), now.price()) : cost;
+        return grows() ? cost.trade(size(), now.price()) : cost;
+    }
+
+    /** Whether it adds a lot, as a late fill does. */
+    boolean grows() {
+        return was == null || Math.abs(now.size()) > Math.abs(was.size());
+    }
+
+    /** What a correction does to the size and price of each lot, the newest first. */
+    List<Posting> byLot() {
+        List<Lot> left = cutTo(now.size(), lots);
+        List<Posting> pieces = new ArrayList<>();
+        for (int i = lots.size() - 1; i >= 0; i--) {
+            pieces.add(new Posting(
+                    new Booking(
+                            now.venue(),
+                            lots.get(i).size,
+                            Objects.requireNonNull(was).price(),
+                            0),
+                    new Booking(now.venue(), left.get(i).size, now.price(), 0),
+                    List.of(lots.get(i))));
+        }
+        return pieces;
     }
 
     /** The same lots, of which the newest have shrunk so that all come to no more than this size. */

@@ -83,7 +83,8 @@ final class RunningTotals {
                         cost(line, payout != null),
                         cells[line + CASH]
                                 + (payout == null ? 0 : Sizes.valueMicros(payout.price(), cells[line + SIZE])),
-                        cells[line + FEES]);
+                        cells[line + FEES],
+                        0);
                 parts.add(part);
                 paid += payout == null ? 0 : 1;
                 if (byVenue) {

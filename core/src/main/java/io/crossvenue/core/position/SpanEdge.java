@@ -77,7 +77,7 @@ final class SpanEdge {
     /** Empty if the next booking was an earlier release's, and did not record it. */
     OptionalLong costMicros() {
         Entry next = firstSince;
-        Basis recorded = next == null ? stake.cost().basis() : next.heldBefore;
+        Basis recorded = next == null ? stake.cost().basis(0) : next.heldBefore;
         if (held() == 0) {
             return OptionalLong.of(0);
         } else if (recorded == null || unplacedMicros < (next == null ? Long.MAX_VALUE : next.atMicros)) {

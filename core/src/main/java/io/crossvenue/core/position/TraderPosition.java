@@ -2,6 +2,7 @@ package io.crossvenue.core.position;
 
 import io.crossvenue.core.desk.Payout;
 import io.crossvenue.core.desk.Resolution;
+import io.crossvenue.core.order.Basis;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;
@@ -20,18 +21,36 @@ import org.jspecify.annotations.Nullable;
  * @param carriedOn the venues that may hold the carried size
  */
 public record TraderPosition(
-        Cost cost, List<Part> parts, long carried, OpenSizes ordered, long bookedMicros, List<String> carriedOn) {
+        Cost cost,
+        List<Part> parts,
+        long carried,
+        OpenSizes ordered,
+        long bookedMicros,
+        List<String> carriedOn,
+        RecentTrades recent) {
     static final TraderPosition NONE = new TraderPosition(Cost.NONE, List.of(), 0, OpenSizes.NONE);
 
     TraderPosition(Cost cost, List<Part> parts, long carried, OpenSizes ordered) {
-        this(cost, parts, carried, ordered, 0, List.of());
+        this(cost, parts, carried, ordered, 0, List.of(), RecentTrades.NONE);
     }
 
-    /** One venue's share. Its cash is what was received there, less what was paid and the fees. */
-    public record Part(String venue, Cost cost, long cashMicros, long feesMicros) {}
+    /**
+     * One venue's share. Its cash is what was received there, less what was paid and the fees.
+     *
+     * @param filledMicros when its last fill or correction was booked; 0 if that is not known
+     */
+    public record Part(String venue, Cost cost, long cashMicros, long feesMicros, long filledMicros) {}
 
     public long size() {
         return cost.size() + carried;
+    }
+
+    Basis basis() {
+        return cost.basis(recent.next());
+    }
+
+    Basis basisOn(String venue) {
+        return costOn(venue).basis(recent.next());
     }
 
     Cost costOn(String venue) {
@@ -90,7 +109,7 @@ public record TraderPosition(
 
     /** False if it has only open orders. */
     public boolean hasTraded() {
-        return !parts.isEmpty() || carried != 0;
+        return !parts.isEmpty() || carried != 0 || !carriedOn.isEmpty();
     }
 
     TraderPosition plus(Booking trade) {
@@ -100,27 +119,27 @@ public record TraderPosition(
     /** With so much more of an order that has these terms. */
     public TraderPosition plusOpen(Terms terms, long size) {
         return new TraderPosition(
-                cost, parts, carried, ordered.plus(OpenSizes.of(terms, size), 1), bookedMicros, carriedOn);
+                cost, parts, carried, ordered.plus(OpenSizes.of(terms, size), 1), bookedMicros, carriedOn, recent);
     }
 
     TraderPosition plusCarried(long size) {
-        return new TraderPosition(cost, parts, carried + size, ordered, bookedMicros, carriedOn);
+        return new TraderPosition(cost, parts, carried + size, ordered, bookedMicros, carriedOn, recent);
     }
 
     /** Its carried size may be on these venues, unless it has been told before. */
     TraderPosition perhapsCarriedOn(List<String> venues) {
         return carried == 0 || !carriedOn.isEmpty()
                 ? this
-                : new TraderPosition(cost, parts, carried, ordered, bookedMicros, venues);
+                : new TraderPosition(cost, parts, carried, ordered, bookedMicros, venues, recent);
     }
 
     TraderPosition bookedAt(long micros) {
-        return new TraderPosition(cost, parts, carried, ordered, Math.max(bookedMicros, micros), carriedOn);
+        return new TraderPosition(cost, parts, carried, ordered, Math.max(bookedMicros, micros), carriedOn, recent);
     }
 
     /** With the other's open orders in place of its own. */
     TraderPosition withOrdersOf(TraderPosition other) {
-        return new TraderPosition(cost, parts, carried, other.ordered, bookedMicros, carriedOn);
+        return new TraderPosition(cost, parts, carried, other.ordered, bookedMicros, carriedOn, recent);
     }
 
     /** As releases up to 0.5.0 kept it. */
@@ -128,10 +147,18 @@ public record TraderPosition(
         return new TraderPosition(
                 cost.withoutRecords(),
                 parts.stream()
-                        .map(part -> new Part(part.venue, part.cost.withoutRecords(), part.cashMicros, part.feesMicros))
+                        .map(part ->
+                                new Part(part.venue, part.cost.withoutRecords(), part.cashMicros, part.feesMicros, 0))
                         .toList(),
                 carried,
                 ordered);
+    }
+
+    /** To keep once it has retired. If every venue has paid, no correction can give it a cost again. */
+    TraderPosition retiredWith(Resolution results) {
+        return parts.stream().allMatch(part -> results.on(part.venue) != null)
+                ? new TraderPosition(cost, parts, carried, ordered, bookedMicros, carriedOn, recent.emptied())
+                : this;
     }
 
     TraderPosition onlyOpenOrders() {
@@ -139,6 +166,11 @@ public record TraderPosition(
     }
 
     TraderPosition after(Posting posting) {
+        return after(posting, 0);
+    }
+
+    /** @param filledMicros 0 unless it is of an order */
+    TraderPosition after(Posting posting, long filledMicros) {
         String venue = posting.now().venue();
         List<Part> next = new ArrayList<>(parts);
         int place = 0;
@@ -146,17 +178,23 @@ public record TraderPosition(
             place++;
         }
         if (place == next.size()) {
-            next.add(new Part(venue, Cost.NONE, 0, 0));
+            next.add(new Part(venue, Cost.NONE, 0, 0, 0));
         }
-        Part old = next.get(place);
-        next.set(
-                place,
-                new Part(
-                        venue,
-                        posting.applyTo(old.cost, Posting.Lot::onVenue),
-                        old.cashMicros + posting.cashMicros(),
-                        old.feesMicros + posting.feeMicros()));
-        return new TraderPosition(
-                posting.applyTo(cost, Posting.Lot::overall), next, carried, ordered, bookedMicros, carriedOn);
+        List<Cost> costs = new ArrayList<>(1 + next.size());
+        costs.add(cost);
+        next.forEach(part -> costs.add(part.cost));
+        RecentTrades booked = recent.after(posting, place, costs);
+        for (int i = 0; i < next.size(); i++) {
+            Part old = next.get(i);
+            next.set(
+                    i,
+                    new Part(
+                            old.venue,
+                            1 + i < costs.size() ? costs.get(1 + i) : Cost.NONE,
+                            old.cashMicros + (i == place ? posting.cashMicros() : 0),
+                            old.feesMicros + (i == place ? posting.feeMicros() : 0),
+                            Math.max(old.filledMicros, i == place ? filledMicros : 0)));
+        }
+        return new TraderPosition(costs.get(0), next, carried, ordered, bookedMicros, carriedOn, booked);
     }
 }

@@ -46,7 +46,7 @@ public record VenueStake(
                             .flatMap(each -> Stream.ofNullable(records.get(each.id())))
                             .toList()));
         }
-        if (position.carried() != 0 || !placings.isEmpty()) {
+        if (position.carried() != 0 || !position.carriedOn().isEmpty() || !placings.isEmpty()) {
             stakes.add(new VenueStake(
                     contract, "", new Cost(position.carried(), 0), position.carriedOn(), results, placings, List.of()));
         }

@@ -41,6 +41,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /** One trader's books in one contract, in a real ledger. Each command comes a second after the last. */
 final class Books {
@@ -158,6 +159,13 @@ final class Books {
                 carried);
         change(new DeskChange.Adjust(List.of(asked)));
         return asked;
+    }
+
+    /** Books so many trades of nothing, on a venue of their own, that the position no longer lists the earlier ones. */
+    void bury() {
+        change(new DeskChange.Adjust(IntStream.range(0, 130)
+                .mapToObj(n -> new Adjustment(nowMicros + "-" + n, TRADER, CONTRACT, "cedar", 0, 0, 0, "", "ops", 0))
+                .toList()));
     }
 
     void undo(Adjustment booked) {

@@ -1,56 +1,99 @@
 package io.crossvenue.core.position;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.desk.Adjustment;
 import io.crossvenue.core.ledger.LedgerRules;
 import io.crossvenue.core.order.Order;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 class BooksTest {
     private Books books = new Books();
 
-    @Test
-    void aBustedSaleComesBackAtItsCostDespiteALaterPurchase() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aBustedSaleComesBackAtItsCostDespiteALaterPurchase(boolean buried) {
         books.fill("alder", 1_000, 2_000);
         Order sale = books.fill("birch", -1_000, 7_900);
         books.fill("alder", 10, 8_000);
+        if (buried) {
+            books.bury();
+        }
         books.bust(sale, 0, 1_000);
 
         assertThat(books.figures().basisMicros()).isEqualTo(208_000_000);
     }
 
-    @Test
-    void anUndoneSaleDoesToo() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anUndoneSaleDoesToo(boolean buried) {
         books.fill("alder", 1_000, 2_000);
         Adjustment sale = books.adjust("alder", -1_000, 7_900, 0);
         books.fill("alder", 10, 8_000);
+        if (buried) {
+            books.bury();
+        }
         books.undo(sale);
 
         assertThat(books.figures().basisMicros()).isEqualTo(208_000_000);
     }
 
-    @Test
-    void correctingAPurchaseThatHasBeenSoldLeavesTheCostOfLaterOnesAlone() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void correctingAPurchaseThatHasBeenSoldLeavesTheCostOfLaterOnesAlone(boolean buried) {
         Order sold = books.fill("alder", 100, 2_000);
         books.fill("alder", -100, 5_000);
         books.fill("alder", 200, 8_000);
 
+        if (buried) {
+            books.bury();
+        }
         books.reprice(sold, 0, 3_000);
         assertThat(books.figures().averageMicros()).hasValue(800_000);
         books.bust(sold, 0, 100);
         assertThat(books.figures().averageMicros()).hasValue(800_000);
     }
 
-    @Test
-    void theBustOfAPurchaseThatHasBeenSoldLeavesAShortAtTheAverageOfItsSales() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theBustOfAPurchaseThatHasBeenSoldLeavesAShortAtTheAverageOfItsSales(boolean buried) {
         Order sold = books.fill("alder", 1_000, 2_000);
         books.fill("alder", -999, 5_000);
         books.fill("alder", -1, 9_000);
+        if (buried) {
+            books.bury();
+        }
         books.bust(sold, 0, 1_000);
 
         assertThat(books.figures().averageMicros()).hasValue(500_400);
+    }
+
+    @Test
+    void aLaterRoundTripDoesNotPriceTheShortThatABustLeaves() {
+        Order sold = books.fill("alder", 1_000, 2_000);
+        books.fill("alder", -1_000, 2_100);
+        books.fill("alder", 10, 8_000);
+        books.fill("alder", -10, 8_000);
+        books.bust(sold, 0, 1_000);
+
+        assertThat(books.figures().averageMicros()).hasValue(215_900);
+    }
+
+    @Test
+    void aRoundTripThatIsBustedInItsOwnOrderLeavesNoTrace() {
+        books.fill("alder", 1_000, 2_000);
+        Order bought = books.fill("alder", 1_000, 8_000);
+        Order sold = books.fill("alder", -1_000, 8_000);
+        books.bust(bought, 0, 1_000);
+        books.bust(sold, 0, 1_000);
+
+        assertThat(books.figures().averageMicros()).hasValue(200_000);
     }
 
     @Test
@@ -196,6 +239,48 @@ class BooksTest {
         books.upgrade(LedgerRules.CURRENT);
 
         assertThat(books.figures().averageMicros()).hasValue(800_000);
+    }
+
+    @Test
+    void theBustOfAllCarriedSizeLeavesItsPayoutOnItsDay() {
+        Order carried = carry(100, 4_000);
+        long from = books.cut();
+        books.resolve("", 10_000);
+        long to = books.cut();
+        books.bust(carried, 0, 100);
+
+        assertThat(books.statement(from, to)).containsExactly(",100,0,0,0,0.00,100.00,100.00,0,0.00,");
+    }
+
+    @Test
+    void aCarriedFillIsAlsoCorrectedOnAVenueThatAnOrdinaryAdjustmentGaveIt() {
+        books = new Books(LedgerRules.FROM_0_4);
+        books.fill("alder", 150, 4_000);
+        Order sale = books.fill("birch", -50, 6_000);
+        books.restart();
+        books.upgrade(LedgerRules.CURRENT);
+        books.adjust("alder", 100, 4_000, 0, 0, true);
+        books.adjust("alder", 50, 4_000, 0);
+        books.adjust("birch", -50, 6_000, 0);
+        books.bust(sale, 0, 50);
+
+        assertThat(books.figures())
+                .extracting(Valuation::size, Valuation::carried, Valuation::cashMicros)
+                .containsExactly(150_00L, 0L, -60_000_000L);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a position lists only its latest trades", withExceptions = MultipleFailuresError.class)
+    void aRoundTripThatIsBustedAfterManyLaterTradesLeavesNoTrace() {
+        books.fill("alder", 1_000, 2_000);
+        Order bought = books.fill("alder", 1_000, 8_000);
+        Order sold = books.fill("alder", -1_000, 8_000);
+        books.bury();
+        books.bust(bought, 0, 1_000);
+        books.bust(sold, 0, 1_000);
+
+        assertSoftly(
+                softly -> softly.assertThat(books.figures().averageMicros()).hasValue(200_000));
     }
 
     private Order carry(long contracts, int price) {

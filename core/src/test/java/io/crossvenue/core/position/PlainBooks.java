@@ -47,11 +47,23 @@ final class PlainBooks {
         steps.add(new Step(atMicros, Trade.NONE, trade, before(steps.size()).after(trade)));
     }
 
+    /** Books all that stands again. */
+    void correct(long atMicros, Trade was, Trade now) {
+        Map<Integer, Trade> standing = new TreeMap<>();
+        steps.forEach(step -> standing.put(step.now.id, step.now));
+        standing.put(now.id, now);
+        Held held = before(0);
+        for (Trade trade : standing.values()) {
+            held = held.after(trade);
+        }
+        steps.add(new Step(atMicros, was, now, held));
+    }
+
     /**
-     * Books everything again from the corrected trade on. The real cost must equal that, except after another
+     * For a trade that the real position no longer lists. Books everything again from the corrected trade on. The real cost must equal that, except after another
      * correction, or if size was closed after a busted trade, and then these books go on from the real one.
      */
-    void correct(long atMicros, Trade was, Trade now, DoubleSupplier realCost) {
+    void correctBuried(long atMicros, Trade was, Trade now, DoubleSupplier realCost) {
         int place = steps.stream().map(step -> step.now.id).toList().indexOf(was.id);
         Held held = before(place).after(now);
         boolean exact = true;

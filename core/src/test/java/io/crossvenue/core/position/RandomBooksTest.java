@@ -9,9 +9,11 @@ import io.crossvenue.core.order.Order;
 import io.crossvenue.core.position.PlainBooks.Trade;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -32,16 +34,21 @@ class RandomBooksTest {
     private final Map<Integer, List<String>> firstRead = new HashMap<>();
     private SplittableRandom random = new SplittableRandom(0);
     private boolean retired;
+    private boolean buries;
+    /** Once a position has retired with all its venues paid, nothing shows their costs again. */
+    private final Set<String> paidForGood = new HashSet<>();
+
     private int trades;
 
     static IntStream seeds() {
-        return IntStream.range(0, 150);
+        return IntStream.range(0, 300);
     }
 
     @ParameterizedTest
     @MethodSource("seeds")
     void theBooksAreThoseOfAListOfEveryBooking(int seed) {
         random = new SplittableRandom(seed);
+        buries = seed % 3 == 0;
         for (int step = 0; step < 40; step++) {
             step();
             comparePositions();
@@ -53,6 +60,9 @@ class RandomBooksTest {
         String venue = Books.VENUES.get(random.nextInt(2));
         int draw = random.nextInt(40);
         if (draw < 10 && !corrections.isEmpty()) {
+            if (buries) {
+                books.bury();
+            }
             corrections
                     .remove(Math.max(random.nextInt(corrections.size()), corrections.size() - 1 - random.nextInt(8)))
                     .run();
@@ -123,16 +133,27 @@ class RandomBooksTest {
     }
 
     private void correct(String venue, Trade was, Trade now) {
-        Stream.of(ALL, venue)
-                .forEach(scope -> plain.get(scope)
-                        .correct(now(), was, now, () -> cost(scope).basisMicros() / 1e6));
+        for (String scope : List.of(ALL, venue)) {
+            if (buries) {
+                plain.get(scope)
+                        .correctBuried(now(), was, now, () -> cost(scope).basisMicros() / 1e6);
+            } else {
+                plain.get(scope).correct(now(), was, now);
+            }
+        }
     }
 
     private void comparePositions() {
+        if (retired && books.lastPosition().recent().count() == 0) {
+            paidForGood.add(ALL);
+            books.lastPosition().parts().forEach(part -> paidForGood.add(part.venue()));
+        }
         plain.forEach((scope, expected) -> {
             assertThat(cost(scope).size()).isEqualTo(Sizes.of(expected.held().size()));
-            assertThat(cost(scope).basisMicros() / 1e6)
-                    .isCloseTo(expected.held().cost(), ROUNDING);
+            if (!paidForGood.contains(scope)) {
+                assertThat(cost(scope).basisMicros() / 1e6)
+                        .isCloseTo(expected.held().cost(), ROUNDING);
+            }
         });
         List<PlainBooks> venues = Books.VENUES.stream().map(plain::get).toList();
         double cash =

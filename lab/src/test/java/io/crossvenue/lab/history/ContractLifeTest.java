@@ -241,7 +241,17 @@ class ContractLifeTest {
         two.ask(front -> front.checkListings(List.of(new Contract("C0", "", List.of()))));
 
         two.ask(front -> front.change("ops", adjust("out", -10)));
-        two.ask(front -> front.checkListings(next));
+        assertThat(refusal(two, front -> front.checkListings(next))).contains("may yet be busted");
+    }
+
+    @Test
+    void aFlatContractTakesAnotherSymbolOnceItsFillsAreTooOldToBeBusted() {
+        routers.trade("bought", 250);
+        change(adjust("out", -250));
+
+        assertThat(refusal(front -> front.checkListings(List.of(SUCCESSOR)))).contains("may yet be busted");
+        routers.runFor(RETENTION_MILLIS);
+        routers.ask(front -> front.checkListings(List.of(SUCCESSOR)));
     }
 
     @Test

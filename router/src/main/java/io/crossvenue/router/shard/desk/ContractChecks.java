@@ -27,8 +27,10 @@ import java.util.stream.Stream;
 public final class ContractChecks {
     private final LeaderTerm term;
     private final Market market;
+    private final long retentionMillis;
 
-    public ContractChecks(LeaderTerm term, Market market) {
+    public ContractChecks(LeaderTerm term, Market market, long retentionMillis) {
+        this.retentionMillis = retentionMillis;
         this.term = term;
         this.market = market;
     }
@@ -46,7 +48,7 @@ public final class ContractChecks {
                                 .map(
                                         held -> held + " in " + name
                                                 + ", which would count against the market that takes this name."
-                                                + " List that market under a name of its own, or first take the positions out with 'admin adjust'"));
+                                                + " List that market under a name of its own, or first take the positions out with 'admin adjust', and wait until the last fill is retentionDays old"));
             }
         }
     }
@@ -86,15 +88,16 @@ public final class ContractChecks {
         if (old == null || !next.hasSymbolBeyond(old, desk.venues())) {
             return Optional.empty();
         }
+        long keptSinceMicros = term.wallMicros() - retentionMillis * 1_000;
         return isAnotherMarket(next)
                 ? unpaid(next.name())
+                        .or(() -> ahead().positions().filledSince(keptSinceMicros, next.name(), venue -> true))
                 : desk.venues().stream()
                         .flatMap(venue -> Stream.ofNullable(next.on(venue.name())))
-                        .flatMap(listing ->
-                                ahead()
-                                        .positions()
-                                        .heldUnderAnother(listing.symbol(), listing.venue(), old, desk)
-                                        .stream())
+                        .flatMap(listing -> ahead()
+                                .positions()
+                                .heldUnderAnother(listing.symbol(), listing.venue(), old, desk, keptSinceMicros)
+                                .stream())
                         .findFirst();
     }
 

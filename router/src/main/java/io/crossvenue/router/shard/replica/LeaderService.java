@@ -74,7 +74,8 @@ final class LeaderService {
 
         orders.addTo(handlers);
         new Dismissals(context, term, committed, lookup).start(handlers);
-        ContractChecks contracts = new ContractChecks(term, market);
+        ContractChecks contracts =
+                new ContractChecks(term, market, context.settings().archive().retentionMillis());
         new DeskHandler(context, term, committed, desk, contracts, deskWait, confirmations).addTo(handlers);
         new CancelAllHandler(context, term).addTo(handlers);
         new LeaseKeeper(context, term, committed, confirmations, term.deskCatchUp::caughtUp).start(handlers);

@@ -1,0 +1,13 @@
+# A bust of all carried size erased its payout from an earlier day
+
+**Found by** a model-run tester of the fixes to the books.
+
+**How it showed.** A day's payouts went from 100.00 to 0.00.
+
+**Cause.** A position with no carried size left had no stake for it, and so no results.
+
+**Fix.** A position that has ever carried size keeps that stake.
+
+**Cost.** None.
+
+**Test.** `BooksTest.theBustOfAllCarriedSizeLeavesItsPayoutOnItsDay`.
