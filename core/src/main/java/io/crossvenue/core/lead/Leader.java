@@ -29,6 +29,7 @@ import io.crossvenue.core.ledger.LedgerRules;
 import io.crossvenue.core.ledger.PositionCommand;
 import io.crossvenue.core.ledger.RiskCheck;
 import io.crossvenue.core.ledger.ShardCommand;
+import io.crossvenue.core.market.Book;
 import io.crossvenue.core.market.Market;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Arrival;
@@ -359,6 +360,11 @@ public final class Leader {
     /** The desk's part in the contract's books. A standby knows it too. */
     public OwnSizes ownSizes(String contract, long wallMicros) {
         return liquidity.restingSizes.of(contract, wallMicros, committed);
+    }
+
+    /** See {@link Liquidity#isMarket}. A standby knows it too. */
+    public boolean isMarket(Book book) {
+        return liquidity.isMarket(book);
     }
 
     /** See {@link MarkPrice}. A standby knows it too. */

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** A contract's books at one moment. Copying is quick, and any thread may then do the slower work of merging them. */
 public final class BookCopy {
@@ -19,7 +20,7 @@ public final class BookCopy {
     private final List<OnVenue> venues = new ArrayList<>();
 
     /** Only the book's listing is read later, and that never changes. */
-    private record OnVenue(Book book, ListingRules rules, ListingState state, Half bids, Half asks) {}
+    private record OnVenue(Book book, ListingRules rules, ListingState state, boolean tradable, Half bids, Half asks) {}
 
     /** One side of a book, with the desk's size at each rank. */
     @SuppressWarnings("ArrayRecordComponent") // Nothing else has the array.
@@ -33,6 +34,10 @@ public final class BookCopy {
     }
 
     public BookCopy(List<Book> books, OwnSizes own, Desk desk, long wallMicros) {
+        this(books, book -> true, own, desk, wallMicros);
+    }
+
+    public BookCopy(List<Book> books, Predicate<Book> tradable, OwnSizes own, Desk desk, long wallMicros) {
         for (Book book : books) {
             Contract contract = desk.contract(book.contract());
             ListingRules rules = book.rulesUnder(desk, wallMicros);
@@ -40,6 +45,7 @@ public final class BookCopy {
                     book,
                     rules,
                     ListingState.of(book, books, contract, rules),
+                    tradable.test(book),
                     Half.of(book, Side.BUY, own),
                     Half.of(book, Side.SELL, own)));
         }
@@ -59,7 +65,8 @@ public final class BookCopy {
         for (OnVenue venue : venues) {
             Half half = outcome.side(taker, Outcome.YES) == Side.BUY ? venue.asks : venue.bids;
             Ladder ladder = half.ladder;
-            TakingLimits.OfLevel limit = limits.on(venue.book, venue.rules, outcome, taker);
+            TakingLimits.OfLevel limit =
+                    venue.tradable ? limits.on(venue.book, venue.rules, outcome, taker) : (price, size) -> null;
             for (int rank = 0; rank < Math.min(depth, ladder.depth()); rank++) {
                 Level level =
                         Offer.level(venue.book, venue.rules, outcome, taker, ladder.price(rank), ladder.size(rank));

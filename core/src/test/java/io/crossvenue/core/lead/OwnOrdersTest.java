@@ -605,7 +605,12 @@ class OwnOrdersTest {
     private List<Long> othersOnTheBestOffer() {
         long now = shard.time.wallMicros();
         return Stream.of(shard.leader, shard.standby)
-                .map(each -> new BookCopy(shard.market.books("C"), each.ownSizes("C", now), shard.ledger.desk(), now)
+                .map(each -> new BookCopy(
+                                shard.market.books("C"),
+                                each::isMarket,
+                                each.ownSizes("C", now),
+                                shard.ledger.desk(),
+                                now)
                         .merged(Outcome.YES, MergedBook.WHOLE, new TakingLimits())
                         .asks()
                         .get(0))

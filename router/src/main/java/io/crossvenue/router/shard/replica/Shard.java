@@ -335,7 +335,11 @@ public final class Shard implements StateMachine {
         }
         long now = clock.micros();
         return new BookCopy(
-                market.books(contract), termStart.latest().leader.ownSizes(contract, now), ledger.desk(), now);
+                market.books(contract),
+                termStart.latest().leader::isMarket,
+                termStart.latest().leader.ownSizes(contract, now),
+                ledger.desk(),
+                now);
     }
 
     /**
