@@ -10,6 +10,8 @@
 
 We did not measure the rate that a shard has been getting. It is unknown when a burst begins, which is when it matters.
 
+**What failed.** We first counted on the other venues' whole limits too, while they had messages unspent. A model-run tester of prices showed that all shards then count on the same messages: up to 30 of 700 orders filled nothing. The time that another venue needs now goes by the shard's own part. So if that venue is tight as well, a part of a burst still pays more, to be sure of filling.
+
 **Cost.** When every shard is pressed, orders that used to take the next best price at once now wait first, for up to their time.
 
 **Test.** `SharedLimitTest`.

@@ -212,9 +212,9 @@ public final class Gateway {
                 || !poller.health.justDropped();
     }
 
-    /** How long it would take to send the venue so many children. */
+    /** How long it would take to send the venue so many children. Other shards may be putting theirs off too, so it goes by this one's part. */
     public long sendingNs(int children) {
-        return (long) (children * MESSAGES_PER_CHILD * 1e9 / likelyMessagesPerSec());
+        return (long) (children * MESSAGES_PER_CHILD * 1e9 / messagesPerSec());
     }
 
     /** A child that leaves now meets the book no earlier than this, on the venue's clock. */
@@ -350,11 +350,6 @@ public final class Gateway {
     /** The whole limit, which this shard gets while no other needs its part. */
     public double mostMessagesPerSec() {
         return shards * messagesPerSec();
-    }
-
-    /** The shards keep their unspent messages level, so while this one has some, no other is pressed. */
-    public double likelyMessagesPerSec() {
-        return outOfMessages() ? messagesPerSec() : mostMessagesPerSec();
     }
 
     /** One for each of the venue's limits, in the same order on every shard. */

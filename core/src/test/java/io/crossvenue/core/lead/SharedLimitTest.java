@@ -13,7 +13,6 @@ import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.TimeInForce;
 import java.util.List;
 import java.util.Random;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -25,7 +24,7 @@ class SharedLimitTest {
     private final TestShard shard = new TestShard(venue("A", 60), Outcome.YES);
 
     @ParameterizedTest
-    @ValueSource(ints = {3_000, 200})
+    @ValueSource(ints = {3_000, 400})
     void allWaitForTheCheapVenueWhileTheOtherShardsPassTheirPartsOn(int limitOfB) {
         burst(limitOfB, 0.97 * 45);
 
@@ -33,9 +32,10 @@ class SharedLimitTest {
         assertThat(shard.b.orders).isEmpty();
     }
 
-    @Test
-    void noneIsLeftUnfilledIfTheOtherShardsSpareNothing() {
-        burst(3_000, 0);
+    @ParameterizedTest
+    @ValueSource(ints = {3_000, 200, 100, 70})
+    void noneIsLeftUnfilledIfTheOtherShardsSpareNothing(int limitOfB) {
+        burst(limitOfB, 0);
 
         assertThat(shard.a.orders).hasSizeGreaterThan(60);
         assertThat(shard.a.orders.size() + shard.b.orders.size()).isEqualTo(ORDERS);
