@@ -6,12 +6,20 @@
 
 **Cause.** A listing was [judged only once](crossed-listings.md).
 
-**Fix.** Trusted listings are compared at every pass. When two are crossed, each venue counts for the side of the gap that its prices are on. A listing whose side is not the larger, for three passes in a row, is logged as barred, and its resting children come back. Halted, silent, switched-off and barred listings have no vote. A confirmed listing is never barred, and nor is the one against which it was confirmed. The stored pair already said all this, so the format is unchanged.
+**Fix.** Trusted listings are compared at every pass. When two are crossed, each venue counts against the one that it crosses more. A listing whose side is not the larger, for three passes in a row, is logged as barred, and its resting children come back. Halted, silent, switched-off and barred listings have no vote. A confirmed listing is never barred. The stored pair already said all this, so the format is unchanged.
 
 Counting only the venues that a listing crosses by 0.20 would not do. As a market drifts, one sound venue crosses the wrong one first, and both would be barred.
+
+**What failed.** A model-run tester of prices broke the first fix in three ways.
+
+| First | It showed | Now |
+|---|---|---|
+| Any change of the other listing lifted the bar. | Removing a sound listing freed the wrong one. | Only a change of all the others to the opposite outcome does. |
+| Confirming a listing also vouched for the one that it crossed. | Confirming the sound ones shielded the wrong one. | Each needs its own confirmation. |
+| A venue voted only if it was past the gap's middle. | A wide spread had no vote, and a sound listing was barred. | It votes if it crosses either one. |
 
 **Cost.** One venue that keeps a stale price for five seconds stops a contract that has only two, until an operator confirms the sound one.
 
 **What stays.** An order can still go to the wrong outcome while the gap is under 0.20, and in its first 4 to 6 s above that. A majority of wrong listings outvotes a right one, though the alert names the contract.
 
-**Test.** `CrossedListingsTest`: `twoThatOnceAgreedAreBothUnusedOnceTheyStayCrossedUntilEachIsConfirmed` and the four after it.
+**Test.** `CrossedListingsTest`: `twoThatOnceAgreedAreBothUnusedOnceTheyStayCrossedUntilEachIsConfirmed` and those that follow it.

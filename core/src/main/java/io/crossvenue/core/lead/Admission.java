@@ -101,7 +101,7 @@ final class Admission {
             throw new Refusal(
                     RefusalCode.NOT_LISTED,
                     "the listings of " + key.contract()
-                            + " have been crossed since they were added; an operator must correct or confirm them");
+                            + " have stayed crossed; an operator must correct or confirm them");
         }
         if (!Sizes.isWhole(terms.size())
                 && !any(

@@ -28,6 +28,7 @@ class CrossedListingsTest {
     private static final Terms BUY = new Terms(Side.BUY, Outcome.YES, 100_00, 8_300, TimeInForce.IOC, 0);
     private static final Listing ON_A = new Listing("A", "C.A", Outcome.YES);
     private static final Listing ON_B = new Listing("B", "C", Outcome.YES);
+    private static final Listing ON_D = new Listing("D", "C", Outcome.YES);
 
     private final TestShard shard = new TestShard(Finality.ORDERED);
 
@@ -71,7 +72,7 @@ class CrossedListingsTest {
         quote(shard.a, 7_900, 8_100);
         quote(shard.b, 1_900, 2_100);
         shard.waitMillis(7_000);
-        assertThatThrownBy(() -> shard.submit(BUY)).hasMessageContaining("crossed since they were added");
+        assertThatThrownBy(() -> shard.submit(BUY)).hasMessageContaining("have stayed crossed");
 
         save(new Contract("C", "", List.of(ON_A, new Listing("B", "C", Outcome.NO))));
 
@@ -120,19 +121,53 @@ class CrossedListingsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"6000, 6200, B", "5800, 6000, B", "3800, 4000, A", "100, 9900, A B"})
+    @CsvSource({"6000, 6200, B", "5800, 6000, B", "4100, 9000, B", "3800, 4000, A", "100, 9900, A B"})
     void aThirdVenueDecidesWhichIsTheOddOne(int bid, int ask, String odd) {
+        crossBesideAThird(bid, ask);
+
+        assertThat(unused()).containsExactly(odd.split(" "));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "6000, 6200, ,",
+        "6000, 6200, C.A, NO",
+        "6000, 6200, C.B, YES",
+        "5800, 6000, C.A, NO",
+        "100, 9900, ,",
+        "100, 9900, C.B, YES"
+    })
+    void aChangeOfAnotherListingThatDoesNotExplainTheCrossingLiftsNoBar(
+            int bid, int ask, String symbol, Outcome outcome) {
+        crossBesideAThird(bid, ask);
+
+        save(new Contract(
+                "C",
+                "",
+                symbol == null ? List.of(ON_B, ON_D) : List.of(new Listing("A", symbol, outcome), ON_B, ON_D)));
+
+        assertThat(unused()).containsExactly("B");
+    }
+
+    @Test
+    void correctingTheOutcomeOfOneOfTwoThatOnceAgreedFreesTheOther() {
+        crossBesideAThird(100, 9_900);
+
+        save(new Contract("C", "", List.of(ON_A, new Listing("B", "C", Outcome.NO), ON_D)));
+
+        assertThat(unused()).isEmpty();
+    }
+
+    /** After all three have agreed, A goes to 0.61, B to 0.39, and D to these prices. */
+    private void crossBesideAThird(int bid, int ask) {
         shard.change(
                 new DeskChange.PutVenues(List.of(new VenueTerms("D", Finality.ORDERED, 100, 3_000, 0, Fees.FREE))));
-        save(new Contract("C", "", List.of(ON_A, ON_B, new Listing("D", "C", Outcome.YES))));
+        save(new Contract("C", "", List.of(ON_A, ON_B, ON_D)));
         agreeNearHalf();
         requote(shard.a, 6_000, 6_200);
         requote(shard.b, 3_800, 4_000);
         requote(new ScriptedVenue("D", shard), bid, ask);
-
         shard.waitMillis(15_000);
-
-        assertThat(unused()).containsExactly(odd.split(" "));
     }
 
     @ParameterizedTest
@@ -152,7 +187,7 @@ class CrossedListingsTest {
     }
 
     @Test
-    void confirmingANewListingThatIsStillCrossedDoesNotBarTheOlderOne() {
+    void confirmingANewListingThatIsStillCrossedSaysNothingForTheOlderOne() {
         addBAfterA();
         quote(shard.b, 1_900, 2_100);
         shard.waitMillis(7_000);
@@ -160,7 +195,7 @@ class CrossedListingsTest {
         save(shard.ledger.desk().contract("C").confirming(ON_B));
         shard.waitMillis(15_000);
 
-        assertThat(unused()).isEmpty();
+        assertThat(unused()).containsExactly("A");
     }
 
     @Test

@@ -6,6 +6,8 @@ import io.crossvenue.core.ledger.LastMarket;
 import io.crossvenue.core.ledger.ListingCheck;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.market.Ladder;
+import io.crossvenue.core.order.Listing;
+import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -60,8 +62,7 @@ public final class CrossedListings {
     public boolean awaitsOperator(Book book) {
         return proposals.ledger().listingChecks().hasCrossedPair(book.contract())
                 && !confirmed(book)
-                && stillListed(book.contract(), logged(book.contract()).crossed())
-                        .anyMatch(pair -> pair.doubted() == mark(book));
+                && standing(logged(book.contract())).anyMatch(pair -> pair.doubted() == mark(book));
     }
 
     /**
@@ -78,14 +79,17 @@ public final class CrossedListings {
                 int bid = best(high, Side.BUY);
                 int ask = best(low, Side.SELL);
                 if (!high.equals(low) && wide(bid, ask)) {
-                    int lead = voters.stream()
-                            .mapToInt(book -> sideOf(book, (bid + ask) / 2))
-                            .sum();
-                    if (lead <= 0 && !vouchedFor(high, low)) {
-                        pairs.add(pair(high, low));
+                    List<Book> above = voters.stream()
+                            .filter(book -> sideOf(book, ask, bid) > 0)
+                            .toList();
+                    List<Book> below = voters.stream()
+                            .filter(book -> sideOf(book, ask, bid) < 0)
+                            .toList();
+                    if (above.size() <= below.size() && !confirmed(high)) {
+                        below.forEach(other -> pairs.add(pair(high, other)));
                     }
-                    if (lead >= 0 && !vouchedFor(low, high)) {
-                        pairs.add(pair(low, high));
+                    if (below.size() <= above.size() && !confirmed(low)) {
+                        above.forEach(other -> pairs.add(pair(low, other)));
                     }
                 }
             }
@@ -93,16 +97,10 @@ public final class CrossedListings {
         return pairs;
     }
 
-    /** 1 if the book bids above the price, -1 if it asks less, and otherwise 0. */
-    private int sideOf(Book book, int price) {
+    /** Positive if the book crosses the gap's lower end by more than its upper end, and negative if by less. */
+    private int sideOf(Book book, int lowAsk, int highBid) {
         int ask = best(book, Side.SELL);
-        return best(book, Side.BUY) > price ? 1 : ask != 0 && ask < price ? -1 : 0;
-    }
-
-    /** To confirm a listing that was barred for crossing this one is to say that the two are one market. */
-    private boolean vouchedFor(Book book, Book other) {
-        return confirmed(book)
-                || (confirmed(other) && logged(book.contract()).crossed().contains(pair(other, book)));
+        return Math.max(0, best(book, Side.BUY) - lowAsk) - (ask == 0 ? 0 : Math.max(0, highBid - ask));
     }
 
     /** The contract's widest crossing, or null if none is wide. */
@@ -135,11 +133,13 @@ public final class CrossedListings {
      */
     public @Nullable ListingCheck news(String contract, boolean lasting, List<ListingCheck.Pair> outvoted) {
         ListingCheck logged = logged(contract);
-        Set<ListingCheck.Pair> crossed =
-                new LinkedHashSet<>(stillListed(contract, logged.crossed()).toList());
+        Set<ListingCheck.Pair> crossed = new LinkedHashSet<>(standing(logged).toList());
         crossed.addAll(outvoted);
         List<Long> agreed = new ArrayList<>();
         for (Book book : liquidity.books(contract)) {
+            if (confirmed(book)) {
+                crossed.removeIf(pair -> pair.doubted() == mark(book));
+            }
             if (barred(book) && lasting && !trusted(book)) {
                 crossedBy(book).forEach(other -> crossed.add(pair(book, other)));
             } else if (trusted(book)) {
@@ -234,9 +234,25 @@ public final class CrossedListings {
         return ask != 0 && bid - ask >= WIDE;
     }
 
-    /** Correcting either listing of a pair frees the other, which is then judged afresh. */
-    private Stream<ListingCheck.Pair> stillListed(String contract, List<ListingCheck.Pair> pairs) {
-        return pairs.stream().filter(pair -> listed(contract, pair.doubted()) && listed(contract, pair.other()));
+    /**
+     * Any change of a pair's other listing frees one that has never agreed, since that is judged again before it gets a
+     * child. One that has agreed would be used at once, so only a change to the opposite outcome frees it.
+     */
+    private Stream<ListingCheck.Pair> standing(ListingCheck check) {
+        String contract = check.contract();
+        return check.crossed().stream()
+                .filter(pair -> listed(contract, pair.doubted()))
+                .filter(pair -> check.agreed().contains(pair.doubted())
+                        ? !listedAsOpposite(contract, pair.other())
+                        : listed(contract, pair.other()));
+    }
+
+    private boolean listedAsOpposite(String contract, long mark) {
+        return liquidity.books(contract).stream()
+                .map(Book::listing)
+                .map(now ->
+                        new Listing(now.venue(), now.symbol(), now.outcome() == Outcome.YES ? Outcome.NO : Outcome.YES))
+                .anyMatch(opposite -> LastMarket.mark(opposite) == mark);
     }
 
     private boolean listed(String contract, long mark) {
