@@ -42,7 +42,7 @@ Two designs were not built. Giving every order 32 bites would only move the poin
 The bound stays, since it is the documented rule. The manual of 0.4.0 says: "Where only a smaller child keeps the limit, a level is taken in several, if each can have 16 contracts or more, or if 32 are enough."
 Its README also listed the bound among the known issues. The sentence was lost when the manual was shortened, and is back. None of the five promises is touched, the order ends as `listing-terms`, and its quote names the price and size that it left.
 
-**What stays.** An order passes a level over if it needs more than 32 children of under 16 contracts there.
+**What stays.** Until [0.6.0](u7-larger-order-fills-less.md), an order passed a level over if it needed more than 32 children of under 16 contracts there.
 A round also sends what one bite leaves over to the next best price, and does not wait to bite again.
 
 ## A resting order, and a quote

@@ -26,7 +26,7 @@ public record Offer(Book book, ListingRules rules, List<Level> levels) {
     /** A fee that rounds down may admit only part of a level, which is then taken in bites. Those of this size always are. */
     private static final long BITE_MIN = Sizes.of(16);
 
-    /** Smaller ones are taken if so many would be enough. With no bound, they would be most of the desk's children. */
+    /** So are smaller ones, if so many would be enough. If more are needed, they are <b>crumbs</b>. */
     private static final long SMALL_BITES_MAX = 32;
 
     /** How much of a displayed level is neither the desk's own nor claimed. */
@@ -34,33 +34,34 @@ public record Offer(Book book, ListingRules rules, List<Level> levels) {
         long of(int yesPrice, long displayed);
     }
 
-    /** Null if the book has nothing for this order up to the YES price {@code reach}. Levels past {@code wanted} are left out. */
-    public static @Nullable Offer of(
-            Book book, ListingRules rules, Terms terms, long wanted, int reach, FreeSize free) {
-        return of(book, book.side(terms.yesSide().opposite()), rules, terms, wanted, reach, free);
+    /**
+     * What an order asks of a book.
+     *
+     * @param reach the furthest price of YES
+     * @param crumbs whether it takes a level that needs very many small children
+     */
+    public record Want(Terms terms, long size, int reach, boolean crumbs) {}
+
+    /** Null if the book has nothing for this order. Levels past the wanted size are left out. */
+    public static @Nullable Offer of(Book book, ListingRules rules, Want want, FreeSize free) {
+        return of(book, book.side(want.terms.yesSide().opposite()), rules, want, free);
     }
 
     /** The same, if the book showed this ladder. */
-    public static @Nullable Offer of(
-            Book book, Ladder ladder, ListingRules rules, Terms terms, long wanted, int reach, FreeSize free) {
-        return of(book, ladder, rules, terms, wanted, reach, free, true);
+    public static @Nullable Offer of(Book book, Ladder ladder, ListingRules rules, Want want, FreeSize free) {
+        return of(book, ladder, rules, want, free, true);
     }
 
     /** What one child after another could take of this offer's book. It is more than this offer if that is a bite. */
-    public Offer inAllRounds(Terms terms, long wanted, int reach, FreeSize free) {
-        Offer all = of(book, book.side(terms.yesSide().opposite()), rules, terms, wanted, reach, free, false);
+    public Offer inAllRounds(Want want, FreeSize free) {
+        Offer all = of(book, book.side(want.terms.yesSide().opposite()), rules, want, free, false);
         return all != null && all.size() > size() ? all : this;
     }
 
     private static @Nullable Offer of(
-            Book book,
-            Ladder ladder,
-            ListingRules rules,
-            Terms terms,
-            long wanted,
-            int reach,
-            FreeSize free,
-            boolean oneChild) {
+            Book book, Ladder ladder, ListingRules rules, Want want, FreeSize free, boolean oneChild) {
+        Terms terms = want.terms;
+        long wanted = want.size;
         Side side = terms.yesSide();
         WorstFill worst = new WorstFill(rules, book.listing(), terms);
         List<Level> levels = new ArrayList<>(4);
@@ -68,7 +69,7 @@ public record Offer(Book book, ListingRules rules, List<Level> levels) {
         for (int rank = 0; rank < ladder.depth() && total < wanted; rank++) {
             int yesPrice = ladder.price(rank);
             int childPrice = onTick(book, rules, side, yesPrice);
-            if (side.cost(childPrice) > side.cost(reach)) {
+            if (side.cost(childPrice) > side.cost(want.reach)) {
                 break;
             }
             long size = rules.tradable(Math.min(wanted - total, free.of(yesPrice, ladder.size(rank))));
@@ -78,7 +79,7 @@ public record Offer(Book book, ListingRules rules, List<Level> levels) {
             // A child is admitted whole, so its size so far counts against each further level.
             long room = worst.sizeAt(Outcome.YES.price(childPrice, terms.outcome()), false, wanted)
                     - (oneChild ? total : 0);
-            if (room < leastRoom(size)) {
+            if (room < (want.crumbs ? 1 : leastRoom(size))) {
                 break;
             }
             size = oneChild ? Math.min(size, room) : size;
@@ -88,8 +89,8 @@ public record Offer(Book book, ListingRules rules, List<Level> levels) {
         return levels.isEmpty() || total < rules.minTakingSize() ? null : new Offer(book, rules, levels);
     }
 
-    /** A level of this size is taken only if each child may have at least this much of it. */
-    static long leastRoom(long size) {
+    /** A level of this size has only crumbs unless each child may have at least this much of it. */
+    public static long leastRoom(long size) {
         return Math.max(1, Math.min(BITE_MIN, -Math.floorDiv(-size, SMALL_BITES_MAX)));
     }
 

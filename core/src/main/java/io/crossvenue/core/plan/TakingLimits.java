@@ -14,7 +14,7 @@ import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the tightest limit at which an order takes a level. A net price is no such limit, since the planner must allow for
+ * Finds the tightest limit at which an order takes a level in more than crumbs. A net price is no such limit, since the planner must allow for
  * the worst rounding of the fee. The search is costly and every read of a book needs it for each level, so its results are
  * kept. It serves one thread at a time.
  */

@@ -8,6 +8,7 @@ import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.money.FeeRates;
 import io.crossvenue.core.money.FeeSchedule;
 import io.crossvenue.core.money.Rounding;
+import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;
@@ -20,7 +21,7 @@ import org.junit.jupiter.api.Test;
 
 class LimitToTakeTest {
     @Test
-    void anOrderAtALevelsLimitTakesItAndATighterOneDoesNot() {
+    void anOrderAtALevelsLimitTakesItAndATighterOneGetsAtMostCrumbs() {
         Random random = new Random(1);
         for (int round = 0; round < 300; round++) {
             FeeSchedule fee = Fees.random(random);
@@ -36,8 +37,14 @@ class LimitToTakeTest {
             long tighter = shard.submit(terms.with(terms.size(), terms.limit() - (int) side.cost(1)));
             long exact = shard.submit(terms);
 
-            assertThat(shard.order(tighter).children()).as("round %d", round).isEmpty();
-            assertThat(shard.order(exact).children()).as("round %d", round).isNotEmpty();
+            long left = terms.size() - shard.order(tighter).reserved();
+            assertThat(shard.order(tighter).children())
+                    .as("round %d", round)
+                    .allMatch(child -> crumb(child, terms.size()));
+            assertThat(shard.order(exact).children())
+                    .as("round %d", round)
+                    .isNotEmpty()
+                    .noneMatch(child -> crumb(child, left));
         }
     }
 
@@ -66,6 +73,10 @@ class LimitToTakeTest {
         shard.a.asks(9_900, 10);
 
         assertThat(book(shard, Outcome.YES).asks().get(0).limitToTake()).isNull();
+    }
+
+    private static boolean crumb(Child child, long level) {
+        return child.intent().size() < 16_00 && 32 * child.intent().size() < level;
     }
 
     private static MergedBook book(TestShard shard, Outcome outcome) {

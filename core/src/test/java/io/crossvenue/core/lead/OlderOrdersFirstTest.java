@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crossvenue.core.Fees;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Finality;
+import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.desk.ListingTerms;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.money.FeeRates;
@@ -109,10 +110,11 @@ class OlderOrdersFirstTest {
     }
 
     @Test
-    void anOrderThatIsTooLargeForAFeesRoundingDoesNotHideSizeFromSmallerOnes() {
+    void anOrderWithTooFewChildrenForAFeesRoundingDoesNotHideSizeFromSmallerOnes() {
         FeeSchedule down = new FeeSchedule(new FeeRates(70_000, 0, 0), FeeRates.FREE, 10_000, Rounding.DOWN);
         shard.market.feed("B").publish(0, new ListingTerms(100, 0, down));
         shard.b.shows(true, 4_900, 10);
+        shard.change(new DeskChange.SetLimits("", new Limits(0, 0, 0, 0, 2_000, 2)));
         rest(terms(BUY, 1_000, 5_100, GTC));
         rest(terms(BUY, 10, 5_100, GTC));
 

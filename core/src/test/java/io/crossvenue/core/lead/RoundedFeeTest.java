@@ -3,7 +3,9 @@ package io.crossvenue.core.lead;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.core.Fees;
+import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Finality;
+import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.money.Rounding;
 import io.crossvenue.core.money.Sizes;
@@ -13,7 +15,6 @@ import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.PassedOver;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Status;
-import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
 import io.crossvenue.core.plan.Quote;
@@ -21,7 +22,6 @@ import io.crossvenue.core.venue.VenueOrder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** At 0.82 the fee is a cent each for a fill of up to 19. For one of 20 it breaks a limit of 0.8097. */
 class RoundedFeeTest {
@@ -43,41 +43,70 @@ class RoundedFeeTest {
         assertThat(shard.a.orders).extracting(VenueOrder::sizeHundredths).containsExactly(19_00L);
     }
 
-    @Test
-    void smallBitesFillAnOrderWhole() {
-        long order = sellInBitesOfFour(128);
-        for (int bite = 0; bite < 32; bite++) {
-            shard.a.reports(ChildState.FILLED, 4, new Execution("x" + bite, 8_000, 4_00, 40_000));
+    @ParameterizedTest
+    @CsvSource({"IOC, 7887", "GTC, 7887", "IOC, 7900", "GTC, 7900"})
+    void smallBitesFillAnOrderOfAnySizeWhole(TimeInForce timeInForce, int limit) {
+        for (long size : new long[] {4, 128, 129, 132, 444}) {
+            shard.a.shows(true, 8_000, 10_000);
+            long order = shard.submit(TestOrders.terms(Side.SELL, size, limit, timeInForce));
+
+            fillEveryBite();
+
+            assertThat(shard.order(order).filled()).isEqualTo(Sizes.of(size));
         }
+    }
+
+    @Test
+    void aRestingChildComesBackForThemHoweverManyItNeeds() {
+        long order = shard.submit(TestOrders.on("A", TestOrders.terms(Side.SELL, 444, 7_887, TimeInForce.GTC)));
+        shard.a.reports(ChildState.WORKING, 0);
+        shard.a.shows(true, 8_000, 444);
+
+        shard.waitMillis(5);
+        confirmTheCancel();
+        fillEveryBite();
 
         assertThat(shard.order(order).status()).isEqualTo(Status.FILLED);
     }
 
     @Test
-    void anOrderThatNeedsOver32SmallBitesPassesThatPriceOver() {
-        long order = sellInBitesOfFour(129);
+    void aStandingOrderRestsBetweenLongRunsOfThem() {
+        shard.change(new DeskChange.SetLimits("", new Limits(0, 0, 0, 0, 2_000, 0)));
+        shard.a.shows(true, 8_000, 10_000);
+        long order = shard.submit(TestOrders.on("A", TestOrders.terms(Side.SELL, 1_400, 7_887, TimeInForce.GTC)));
 
-        assertThat(shard.a.orders).isEmpty();
-        assertThat(shard.order(order).stop()).isEqualTo(Stop.LISTING_TERMS);
+        fillEveryBite();
+        assertThat(shard.order(order).filled()).isEqualTo(1_000_00);
+        shard.a.reports(ChildState.WORKING, 0);
+        shard.a.feedCatchesUp();
+        shard.waitMillis(5_500);
+        confirmTheCancel();
+        fillEveryBite();
+
+        assertThat(shard.order(order).status()).isEqualTo(Status.FILLED);
     }
 
     @Test
-    @ExpectedToFail(value = "An order takes no small bites if it needs over 32", withExceptions = AssertionError.class)
-    void anOrderThatNeedsOver32SmallBitesTakesThemToo() {
-        sellInBitesOfFour(129);
+    void theyLeaveAStandingOrderHalfOfAnOperatorsCapOnChildren() {
+        shard.change(new DeskChange.SetLimits("", new Limits(0, 0, 0, 0, 2_000, 100)));
+        shard.a.shows(true, 8_000, 10_000);
+        long order = shard.submit(TestOrders.on("A", TestOrders.terms(Side.SELL, 2_400, 7_887, TimeInForce.GTC)));
 
-        assertThat(shard.a.orders).extracting(VenueOrder::sizeHundredths).containsExactly(4_00L);
+        fillEveryBite();
+
+        assertThat(shard.order(order).filled()).isEqualTo(200_00);
+        assertThat(shard.a.child().sizeHundredths()).isEqualTo(2_200_00);
     }
 
     @Test
-    void aQuoteOfThatOrderNamesThePriceAndTheCause() {
+    void aQuoteOfSuchAnOrderShowsOneBiteAndNamesThePriceAndTheCause() {
         shard.a.shows(true, 8_000, 444);
 
         Quote quote =
                 shard.leader.quote("T", "C", new Terms(Side.SELL, Outcome.YES, 129_00, 7_887, TimeInForce.IOC, 0));
 
         assertThat(quote.arrival().passedOver())
-                .containsExactly(new PassedOver("A", 8_000, 444_00, PassedOver.Why.TERMS));
+                .containsExactly(new PassedOver("A", 8_000, 440_00, PassedOver.Why.TERMS));
     }
 
     @Test
@@ -103,9 +132,21 @@ class RoundedFeeTest {
     }
 
     /** At 0.80 the fee is a cent each for a fill of up to 4. */
-    private long sellInBitesOfFour(long size) {
-        shard.a.shows(true, 8_000, 444);
-        return shard.submit(new Terms(Side.SELL, Outcome.YES, Sizes.of(size), 7_887, TimeInForce.IOC, 0));
+    private void fillEveryBite() {
+        String last = "";
+        while (!shard.a.orders.isEmpty()
+                && shard.a.child().immediate()
+                && !shard.a.child().childId().equals(last)) {
+            last = shard.a.child().childId();
+            long size = shard.a.child().sizeHundredths();
+            assertThat(size).isLessThanOrEqualTo(4_00);
+            shard.a.reports(ChildState.FILLED, Sizes.whole(size), new Execution(last, 8_000, size, 100 * size));
+        }
+    }
+
+    private void confirmTheCancel() {
+        assertThat(shard.a.cancels).contains(shard.a.child());
+        shard.a.reports(ChildState.CANCELLED, 0);
     }
 
     private void sell(long size) {

@@ -104,10 +104,10 @@ class PlannerTest {
     private enum Bite {
         LARGE,
         SMALL,
-        TOO_MANY;
+        CRUMBS;
 
         static Bite of(long room, long needed) {
-            return room >= 16_00 ? LARGE : needed <= 32 * room ? SMALL : TOO_MANY;
+            return room >= 16_00 ? LARGE : needed <= 32 * room ? SMALL : CRUMBS;
         }
     }
 
@@ -150,7 +150,6 @@ class PlannerTest {
                 } else if (largest < through) {
                     Bite bite = Bite.of(largest - Sizes.of(taken), through - Sizes.of(taken));
                     met.add(bite);
-                    safe = bite != Bite.TOO_MANY;
                     through = largest;
                 }
                 while (safe && Sizes.of(costOfFirst.size()) <= through) {
@@ -163,9 +162,7 @@ class PlannerTest {
             Optional.ofNullable(Offer.of(
                             market.books("C").get(v),
                             ListingRules.of(venue, ListingTerms.NONE, 0),
-                            terms,
-                            terms.size(),
-                            terms.yesSide() == Side.BUY ? 9_999 : 1,
+                            new Offer.Want(terms, terms.size(), terms.yesSide() == Side.BUY ? 9_999 : 1, true),
                             (price, shown) -> shown))
                     .ifPresent(offers::add);
         }

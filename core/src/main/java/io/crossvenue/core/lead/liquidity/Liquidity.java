@@ -48,6 +48,7 @@ public final class Liquidity {
 
     public final CrossedListings crossed;
     public final ChildCosts costs;
+    public final CrumbPace crumbs;
 
     private final Market market;
     private final Time time;
@@ -68,6 +69,7 @@ public final class Liquidity {
         this.time = time;
         crossed = new CrossedListings(this, proposals);
         costs = new ChildCosts(this, proposals);
+        crumbs = new CrumbPace(this, proposals, time);
         refusedTerms = new RefusedTerms(time);
         this.proposals = proposals;
         this.gateways = gateways;

@@ -171,7 +171,7 @@ public record Moves(
         for (Book book : liquidity.books(order)) {
             if (liquidity.showsWithinLimit(book, terms)
                     && liquidity.ready(book)
-                    && offers.hasAny(book, terms, size.applyAsLong(book))) {
+                    && offers.hasAny(book, order, size.applyAsLong(book))) {
                 return true;
             }
         }

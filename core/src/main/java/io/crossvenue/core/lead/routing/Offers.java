@@ -139,10 +139,8 @@ final class Offers {
     Offer inAllRounds(Taker taker, Offer offer) {
         Book book = offer.book();
         Offer all = inTheWay(taker, offer).isEmpty()
-                ? offer.inAllRounds(
-                        taker.terms(), taker.size(), frontReach(taker, book), aheadOfOwn(taker, book, false))
-                : offer.inAllRounds(
-                        taker.terms(), taker.size(), offer.childYesPrice(taker.terms()), free(taker, book, false));
+                ? offer.inAllRounds(want(taker, book, frontReach(taker, book)), aheadOfOwn(taker, book, false))
+                : offer.inAllRounds(want(taker, book, offer.childYesPrice(taker.terms())), free(taker, book, false));
         return Objects.requireNonNullElse(caps.trim(taker, all), offer);
     }
 
@@ -168,9 +166,7 @@ final class Offers {
                                 book,
                                 book.staleSide(side.opposite()),
                                 liquidity.rules(book),
-                                taker.terms(),
-                                taker.size(),
-                                anyPrice(side),
+                                want(taker, book, anyPrice(side)),
                                 free(taker, book, false)))
                 : null;
     }
@@ -221,17 +217,25 @@ final class Offers {
         return ours.hasClaims(side) && offer(taker, book, anyPrice(side), released) != null;
     }
 
-    /** Whether the book has free size for these terms, whoever's order is in the way and whatever an order has missed there. */
-    boolean hasAny(Book book, Terms terms, long size) {
+    /** Whether the book has free size for so much of the order, whoever's order is in the way and whatever an order has missed there. */
+    boolean hasAny(Book book, Order order, long size) {
+        Terms terms = order.terms();
         OwnBook ours = liquidity.current(book);
         Offer.FreeSize free = (price, shown) -> ours.freeSize(terms.yesSide(), price, shown);
-        return Offer.of(book, liquidity.rules(book), terms, size, anyPrice(terms.yesSide()), free) != null;
+        Offer.Want want =
+                new Offer.Want(terms, size, anyPrice(terms.yesSide()), liquidity.crumbs.allowed(book, terms, order));
+        return Offer.of(book, liquidity.rules(book), want, free) != null;
     }
 
     private @Nullable Offer offer(Taker taker, Book book, int reach, Offer.FreeSize free) {
         return taker.terms().options().postOnly()
                 ? null
-                : caps.trim(taker, Offer.of(book, liquidity.rules(book), taker.terms(), taker.size(), reach, free));
+                : caps.trim(taker, Offer.of(book, liquidity.rules(book), want(taker, book, reach), free));
+    }
+
+    private Offer.Want want(Taker taker, Book book, int reach) {
+        return new Offer.Want(
+                taker.terms(), taker.size(), reach, liquidity.crumbs.allowed(book, taker.terms(), taker.order()));
     }
 
     private Offer.FreeSize free(Taker taker, Book book, boolean withDoubts) {
