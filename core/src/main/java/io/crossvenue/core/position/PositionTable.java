@@ -164,6 +164,24 @@ final class PositionTable {
         }
     }
 
+    /** For the positions that 0.5.0 retired with unpaid size. */
+    void reviveUnpaid(String contract, Resolution results) {
+        for (String trader : in(RETIRED + contract).traders()) {
+            if (Valuation.of(contract, get(trader, RETIRED + contract), results, Valuation.NO_MARK)
+                    .unpaid()
+                    .isPresent()) {
+                revive(trader, contract, results);
+                // The total still counts what the position had made before its bust. With nothing uncosted, the profit
+                // is the cash.
+                RetiredTotal total = changeable(trader).retired();
+                addToTotal(
+                        trader,
+                        new RetiredTotal(
+                                0, 0, total.uncosted() == 0 ? total.cashMicros() - total.realizedMicros() : 0, 0));
+            }
+        }
+    }
+
     private void addToTotal(String trader, RetiredTotal made) {
         changeable(trader).retire(made);
         hash += hashOf(trader, made);

@@ -4,6 +4,7 @@ import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Adjustment;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Desk;
+import io.crossvenue.core.desk.PastContracts;
 import io.crossvenue.core.desk.Resolution;
 import io.crossvenue.core.desk.Retired;
 import io.crossvenue.core.desk.SortedRows;
@@ -87,6 +88,8 @@ public final class Positions {
     public void keepRecords(Desk desk, long atMicros) {
         recordsSinceMicros = Math.max(1, atMicros);
         table.keepRecords();
+        forgottenMicros = PastContracts.lastFreedRetirementMicros(desk);
+        desk.ends().retired().forEach(retired -> table.reviveUnpaid(retired.contract(), retired.results()));
         for (String contract : contracts()) {
             if (in(contract).totals().anyCarried()) {
                 in(contract)
@@ -132,10 +135,10 @@ public final class Positions {
                 != 0;
     }
 
-    /** No position that retired with the contract has a later booking or result. */
+    /** No position that retired with the contract has a later booking or result. One that 0.5.0 left may have one up to the upgrade. */
     public long lastChangeMicros(Retired contract) {
         return table.retiredIn(contract.contract())
-                .mapToLong(TraderPosition::bookedMicros)
+                .mapToLong(kept -> kept.bookedMicros() == 0 ? recordsSinceMicros : kept.bookedMicros())
                 .reduce(Math.max(contract.atMicros(), contract.results().lastMicros()), Math::max);
     }
 
@@ -208,7 +211,12 @@ public final class Positions {
             String symbol, String venue, Contract contract, Desk desk, long sinceMicros) {
         String name = contract.name();
         String last = contract.on(venue) == null ? removedSymbols.of(name, venue) : contract.symbolOn(venue);
-        if (symbol.equals(last) || desk.ends().resolution(name).on(venue) != null) {
+        if (last == null
+                && in(name).traders().stream()
+                        .anyMatch(trader -> of(trader, name).costOn(venue).size() != 0)
+                && symbol.equals(Objects.requireNonNullElse(PastContracts.lastSymbol(desk, name, venue), name))) {
+            return Optional.empty();
+        } else if (symbol.equals(last) || desk.ends().resolution(name).on(venue) != null) {
             return Optional.empty();
         }
         requireComplete();

@@ -188,6 +188,16 @@ final class Books {
         change(new DeskChange.FreeNames(List.of(CONTRACT)));
     }
 
+    void list(Listing... listings) {
+        change(new DeskChange.PutContracts(List.of(new Contract(CONTRACT, "", List.of(listings)))));
+    }
+
+    boolean takes(String symbol, String venue) {
+        return ledger.positions()
+                .heldUnderAnother(symbol, venue, ledger.desk().contract(CONTRACT), ledger.desk(), 0)
+                .isEmpty();
+    }
+
     void listAgain() {
         change(listing());
     }

@@ -5,7 +5,9 @@ import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.desk.Adjustment;
 import io.crossvenue.core.ledger.LedgerRules;
+import io.crossvenue.core.order.Listing;
 import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.Outcome;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -281,6 +283,65 @@ class BooksTest {
 
         assertSoftly(
                 softly -> softly.assertThat(books.figures().averageMicros()).hasValue(200_000));
+    }
+
+    @Test
+    void anUpgradeBringsBackSizeThatHadRetiredUnpaid() {
+        books = new Books(LedgerRules.FROM_0_5);
+        Order bought = books.fill("alder", 100, 4_000);
+        books.fill("alder", -100, 6_000);
+        books.retire();
+        books.bust(bought, 0, 100);
+        books.upgrade(LedgerRules.CURRENT);
+
+        assertThat(books.figures().size()).isEqualTo(-100_00);
+        books.adjust("alder", 100, 5_000, 0);
+        assertThat(books.retired()).isEqualTo(new RetiredTotal(10_000_000, 0, 10_000_000, 0));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void noSpanMayReachWhatAnEarlierReleaseBookedUnderAFreedName(boolean freedFirst) {
+        books = new Books(LedgerRules.FROM_0_5);
+        Order bought = books.fill("alder", 100, 4_000);
+        long from = books.cut();
+        books.resolve("", 10_000);
+        books.retire();
+        if (freedFirst) {
+            books.freeName();
+        } else {
+            from = books.cut();
+            books.bust(bought, 0, 100);
+        }
+        books.upgrade(LedgerRules.CURRENT);
+        books.freeName();
+
+        assertThat(books.ledger.positions().marks().forgottenMicros()).isGreaterThan(from);
+    }
+
+    @Test
+    void aSymbolThatWasRemovedBeforeTheUpgradeCanReturn() {
+        Listing birch = new Listing("birch", "B", Outcome.YES);
+        books = new Books(LedgerRules.FROM_0_5);
+        books.fill("alder", 100, 4_000);
+        books.list(new Listing("alder", "OLD", Outcome.YES), birch);
+        books.list(birch);
+        books.upgrade(LedgerRules.CURRENT);
+
+        assertThat(books.takes("OLD", "alder")).isTrue();
+        assertThat(books.takes("NEXT", "alder")).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(value = "0.5.0 recorded no cost for an adjustment", withExceptions = MultipleFailuresError.class)
+    void aDayBeforeAnEarlierReleasesAdjustmentHasItsCost() {
+        books = new Books(LedgerRules.FROM_0_5);
+        books.fill("alder", 100, 4_000);
+        long to = books.cut();
+        books.adjust("alder", -50, 6_000, 0);
+        books.upgrade(LedgerRules.CURRENT);
+
+        assertSoftly(softly -> softly.assertThat(books.statement(0, to).get(0)).endsWith(",40.00,0.00"));
     }
 
     private Order carry(long contracts, int price) {
