@@ -149,16 +149,17 @@ public final class RiskCheck {
 
     /**
      * Open orders count whole, unknown children included, but closes count only as far as the venues hold something to close.
-     * A close passes a limit if it and the other open closes can only bring that position nearer to 0.
+     * A close is held to the limits too, since ordinary orders were admitted on the strength of the position that it closes.
      */
     private static void positions(Ledger ledger, OrderKey key, Terms terms, Holding stored, @Nullable Order amended) {
         Limits limits = ledger.desk().limitsOf(key.trader());
         Side side = terms.yesSide();
         boolean closes = terms.options().reduceOnly();
+        boolean exempt = closes && !ledger.rules().atLeast(LedgerRules.FROM_0_6);
         TraderPosition own = ledger.positions().of(key.trader(), key.contract());
         long added = closes ? addedByClose(own, terms, amended) : addedByOrder(ledger, terms, stored, amended);
         if (limits.position() != 0
-                && !(closes && side.cost(own.size()) + own.tradable().closing(side) + added <= 0)) {
+                && !(exempt && side.cost(own.size()) + own.tradable().closing(side) + added <= 0)) {
             long reach = ledger.positions().complete()
                     ? side.cost(own.size()) + own.open(side)
                     : reachByArchive(ledger, key, side, stored);
@@ -167,7 +168,7 @@ public final class RiskCheck {
         if (limits.deskPosition() != 0) {
             ledger.positions().requireComplete();
             DeskHolding all = ledger.positions().in(key.contract());
-            if (!(closes && side.cost(all.size()) + all.tradable().closing(side) + added <= 0)) {
+            if (!(exempt && side.cost(all.size()) + all.tradable().closing(side) + added <= 0)) {
                 requireWithin(
                         RefusalCode.DESK_POSITION_LIMIT,
                         "the desk's position in ",

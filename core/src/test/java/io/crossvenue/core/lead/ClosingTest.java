@@ -214,6 +214,21 @@ class ClosingTest {
                 .hasMessageContaining("the desk's position in C could reach 100,");
     }
 
+    @ParameterizedTest
+    @CsvSource({"T, 100, 0", "T, 0, 100", "U, 0, 100"})
+    void aCloseBesideARestingSaleCannotTakeAPositionPastItsLimit(String seller, int ofTrader, int ofDesk) {
+        hold("first", "A", 100);
+        shard.change(new DeskChange.SetLimits("", new Limits(0, 0, 0, ofTrader, 0, 0, 0, ofDesk)));
+        Terms sale = sell(200, 9_800, TimeInForce.GTC, false);
+        shard.leader.submit(
+                new OrderKey(seller, "C", "resting"),
+                sale.with(sale.options().withVenues(List.of("B"))),
+                TestShard.NEW);
+
+        assertThatThrownBy(() -> shard.submit(sell(100, 100, TimeInForce.IOC, true)))
+                .hasMessageContaining("could reach 200,");
+    }
+
     @Test
     void closingOneSideOfAHedgeCountsTowardsThePositionLimit() {
         hold("first", "A", 100);
