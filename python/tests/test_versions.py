@@ -9,7 +9,7 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
-from crossvenue import Client, Order, Refused, StandingOrder
+from crossvenue import Client, CrossvenueError, Order, Refused, StandingOrder
 from crossvenue.models import Json
 from crossvenue.versions import FINISHED_MAX
 
@@ -28,6 +28,7 @@ class Router:
         self.clients_own: asyncio.Queue[web.WebSocketResponse] = asyncio.Queue()
         self.programs_own: asyncio.Queue[web.WebSocketResponse] = asyncio.Queue()
         self.submits = 0
+        self.restored = False
 
     async def answer(self, request: web.BaseRequest) -> web.StreamResponse:
         if request.path == "/v1/stream":
@@ -41,6 +42,10 @@ class Router:
         if request.method == "POST":
             self.submits += 1
             return web.json_response(state("old", "working", 1))
+        if self.restored and request.path == "/v1/orders/old":
+            return web.json_response({"code": "lost", "lost": True}, status=504)
+        if request.path == "/v1/orders/amended":
+            return web.json_response(state("amended", "working", 2 if self.restored else 7))
         if request.path == "/v1/orders/old":
             return web.json_response(state("old", "filled", 3))
         if request.path.startswith("/v1/orders/"):
@@ -132,5 +137,27 @@ def test_a_stream_that_told_an_end_early_does_not_go_back() -> None:
             for message in state("old", "working", 2), state("old", "filled", 3), state("next", "working", 10, day=3):
                 await socket.send_json(message)
             assert (await anext(stream)).id == "next"
+
+    asyncio.run(trade())
+
+
+def test_after_a_gap_a_lost_quote_is_sent_again_and_an_amended_order_goes_back() -> None:
+    async def trade() -> None:
+        async with connected() as (router, client):
+            quote = StandingOrder(client, "C0", "buy")
+            await quote.set(1, "0.5")
+            lost, amended = quote.order, await client.order("amended")
+            assert lost
+
+            router.restored = True
+            await (await router.clients_own.get()).send_json({"gap": True, "shard": 0, "cursor": "1"})
+
+            with pytest.raises(CrossvenueError, match="lost"):
+                await client.finished(lost)
+            await quote.set(1, "0.5")
+            assert router.submits == 2
+            await router.clients_own.get()
+            await client.order("amended")
+            assert client.latest(amended).version == 2
 
     asyncio.run(trade())

@@ -11,7 +11,7 @@ from datetime import datetime, timedelta
 from typing import Self, TypedDict, Unpack
 from urllib.parse import quote
 
-from .errors import CrossvenueError, OutcomeUnknown, Refused
+from .errors import CrossvenueError, OutcomeUnknown, Refused, StreamGap
 from .lease import keep_renewing
 from .models import Book, Json, Order, Outcome, Price, Side, Size, TimeInForce
 from .repeats import Repeater
@@ -214,7 +214,9 @@ class Client:
             try:
                 await self.order(order_id)
             except CrossvenueError as error:
-                if isinstance(error, OutcomeUnknown) or (400 <= error.status < 500 and error.status != 429):
+                if error.code in ("lost", "not-kept", "not-found"):
+                    self._newest.end_as_unknown(order_id, error)
+                elif isinstance(error, OutcomeUnknown) or (400 <= error.status < 500 and error.status != 429):
                     self._newest.drop(order_id, error)
                 else:
                     self._newest.doubts.put_nowait(order_id)
@@ -224,6 +226,8 @@ class Client:
             try:
                 async for _ in stream:
                     pass
+            except StreamGap as gap:
+                logging.getLogger("crossvenue").warning("%s; checking your open orders", gap)
             except Refused as error:
                 logging.getLogger("crossvenue").warning("cannot follow your orders: %s", error)
                 self._newest.fail_waiters(error)

@@ -22,8 +22,8 @@ class OutcomeUnknown(CrossvenueError):
 
 
 class StreamGap(Exception):
-    """The drop copy lacks orders that are no longer kept. Iterate the same stream again to go on without them."""
+    """The stream lacks orders that are lost or no longer kept. Iterate it again to go on without them."""
 
     def __init__(self, shard: int) -> None:
-        super().__init__(f"orders of shard {shard} that ended after the cursor are no longer kept")
+        super().__init__(f"orders of shard {shard} have been lost, or are no longer kept")
         self.shard = shard

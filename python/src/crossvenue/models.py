@@ -65,7 +65,8 @@ class Order:
 
     @property
     def final(self) -> bool:
-        return self.status in ("filled", "cancelled", "expired")
+        """The client itself gives the status `unknown`, to an open order that the routers have lost or removed."""
+        return self.status in ("filled", "cancelled", "expired", "unknown")
 
     @classmethod
     def read(cls, raw: Json) -> Self:

@@ -78,6 +78,7 @@ class OrderStream:
                     self._told.note(order, received)
                 elif "gap" in message and message["shard"] not in self._raised_gaps:
                     self._raised_gaps.add(message["shard"])
+                    self._newest.doubt_open()
                     raise StreamGap(message["shard"])
                 elif "live" in message:
                     self._told.catching_up = False

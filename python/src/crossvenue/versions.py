@@ -3,7 +3,7 @@
 import asyncio
 import weakref
 from collections import deque
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from datetime import UTC, datetime
 
 from .models import Order
@@ -29,13 +29,17 @@ class NewestOrders:
         self._open: dict[str, Order] = {}
         self._finished: deque[Order] = deque()
         self._forgotten_entered_by = datetime.min.replace(tzinfo=UTC)
+        self._doubted: set[str] = set()
+        self._why_unknown: dict[str, Exception] = {}
         self._ends: dict[str, asyncio.Future[Order]] = {}
 
     def merge(self, order: Order, *, from_router: bool = True) -> Order:
         """Returns the newest copy of this order. A copy that no router has just sent may be of any age."""
         known = self._newest.get(order.id)
-        if known and known.version >= order.version:
+        # After a restore, a copy that the program has kept can have a higher version than the true one.
+        if known and (not from_router or (known.version >= order.version and order.id not in self._doubted)):
             return known
+        self._doubted.discard(order.id)
         if known:
             successor = self._successors.setdefault(order.id, _Successor(order))
             successor.order = order
@@ -50,8 +54,24 @@ class NewestOrders:
         return order
 
     async def finished(self, order: Order) -> Order:
+        if not order.final and order.id in self._why_unknown:
+            raise self._why_unknown[order.id]
         order = self.merge(order, from_router=False)
         return order if order.final else await asyncio.shield(self._ends.setdefault(order.id, asyncio.Future()))
+
+    def doubt_open(self) -> None:
+        """After a gap, any open order may be gone, or be in an older state. A router's next word on it stands."""
+        for order_id in self._open.keys() - self._doubted:
+            self._doubted.add(order_id)
+            self.doubts.put_nowait(order_id)
+
+    def end_as_unknown(self, order_id: str, error: Exception) -> None:
+        """For an open order that the routers have lost or removed."""
+        if end := self._ends.pop(order_id, None):
+            end.set_exception(error)
+        if order := self._open.get(order_id):
+            self._why_unknown[order_id] = error
+            self.merge(replace(order, status="unknown", version=order.version + 1))
 
     def drop(self, order_id: str, error: Exception) -> None:
         """Gives up an open order that the routers will not show."""
@@ -70,7 +90,9 @@ class NewestOrders:
         if end := self._ends.pop(order.id, None):
             end.set_result(order)
         if len(self._finished) > FINISHED_MAX:
-            self._forgotten_entered_by = max(self._forgotten_entered_by, self._finished.popleft().created_at)
+            oldest = self._finished.popleft()
+            self._why_unknown.pop(oldest.id, None)
+            self._forgotten_entered_by = max(self._forgotten_entered_by, oldest.created_at)
 
 
 class ToldVersions:

@@ -9,6 +9,7 @@ import { startOwnPositions } from "./positions/own.js";
 import { startExecution } from "./reports/execution.js";
 import { startSearch } from "./reports/search.js";
 import { signIn } from "./sign-in.js";
+import { showGap } from "./trade/gap-notice.js";
 import { Orders } from "./trade/orders.js";
 import { startTrade } from "./trade/page.js";
 import { startAim } from "./ui/aim.js";
@@ -60,6 +61,10 @@ shortcuts(byId("app"), { 1: () => goTo("trade"), 2: () => goTo("operations") });
 const orders = new Orders();
 const stream = new OrderStream({
   onOrder: (order) => orders.merge(order),
+  onGap: () => {
+    orders.clear();
+    showGap();
+  },
   onLiveChange: () => {
     showConnection(stream.live);
     // Only once the stream is live, so that no order can finish unseen between the list and the stream.

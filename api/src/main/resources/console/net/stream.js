@@ -25,7 +25,7 @@ export class OrderStream {
   /** @type {Map<string, Pick<import("./types.js").Order, "fills" | "corrections">>} of the open orders that have traded */
   #trades = new Map();
 
-  /** @param {{onOrder: (order: import("./types.js").Order) => void, onLiveChange: () => void}} listener */
+  /** @param {{onOrder: (order: import("./types.js").Order) => void, onLiveChange: () => void, onGap: () => void}} listener */
   constructor(listener) {
     this.#listener = listener;
     routers.addEventListener("moved", () => this.#reconnectIn(0));
@@ -50,13 +50,22 @@ export class OrderStream {
     this.#expectMessage();
   }
 
-  /** @param {SmallUpdate & {cursor: string, live?: boolean, heartbeat?: boolean}} message */
+  /** @param {SmallUpdate & {cursor: string, live?: boolean, heartbeat?: boolean, gap?: boolean}} message */
   #hear(message) {
     this.#expectMessage();
     this.#cursor = message.cursor;
     if (message.heartbeat) return;
-    if (message.live) this.#setLive(true);
+    if (message.gap) this.#startAfresh();
+    else if (message.live) this.#setLive(true);
     else this.#listener.onOrder(this.#withEarlierTrades(message));
+  }
+
+  /** Any order that it has told of may be gone, or be in an older state. */
+  #startAfresh() {
+    this.#cursor = "";
+    this.#trades.clear();
+    this.#listener.onGap();
+    this.#reconnectIn(0);
   }
 
   /** @param {SmallUpdate} update */

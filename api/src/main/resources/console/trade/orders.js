@@ -65,6 +65,14 @@ export class Orders extends EventTarget {
     }
   }
 
+  clear() {
+    this.rows = [];
+    this.openCount = 0;
+    this.#byId.clear();
+    this.#older = "";
+    this.#changed();
+  }
+
   /** Loads the first page, and keeps trying until it has. */
   loadRecent() {
     if (!this.loaded) this.loadOlder(1).catch(() => setTimeout(() => this.loadRecent(), RETRY_MS));

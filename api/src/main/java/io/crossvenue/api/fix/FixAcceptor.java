@@ -1,6 +1,8 @@
 package io.crossvenue.api.fix;
 
 import io.crossvenue.api.ApiThread;
+import io.crossvenue.api.ByteBudget;
+import io.crossvenue.api.StreamBacklog;
 import io.crossvenue.platform.Address;
 import io.crossvenue.platform.Connection;
 import io.crossvenue.platform.Host;
@@ -29,8 +31,9 @@ public final class FixAcceptor implements AutoCloseable {
         this.host = host;
         counts = new ConnectionCounts(connectionsMax);
         random = host.newRandom();
+        ByteBudget unreadOrders = StreamBacklog.newBudget();
         threads = apiThreads.stream()
-                .map(apiThread -> new FixConnections(host, apiThread))
+                .map(apiThread -> new FixConnections(host, apiThread, unreadOrders))
                 .toList();
         Network network = host.network(tls);
         List<Loop> loops = apiThreads.stream().map(ApiThread::loop).toList();

@@ -1,6 +1,7 @@
 package io.crossvenue.api.fix;
 
 import io.crossvenue.api.ApiThread;
+import io.crossvenue.api.ByteBudget;
 import io.crossvenue.api.CutOff;
 import io.crossvenue.platform.Host;
 import io.crossvenue.router.call.Timing;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** One API thread's connections, and what they share. It is used only on that thread's loop. */
 final class FixConnections implements CutOff.Listener {
     final ApiThread apiThread;
+    final ByteBudget unreadOrders;
     final SessionSaver saver;
     final LeftCancels leftCancels;
     final MassCancels massCancels;
@@ -20,7 +22,8 @@ final class FixConnections implements CutOff.Listener {
     private @Nullable FixPort port;
     private boolean inquiring;
 
-    FixConnections(Host host, ApiThread apiThread) {
+    FixConnections(Host host, ApiThread apiThread, ByteBudget unreadOrders) {
+        this.unreadOrders = unreadOrders;
         this.apiThread = apiThread;
         saver = new SessionSaver(apiThread);
         leftCancels = new LeftCancels(host, apiThread.loop());

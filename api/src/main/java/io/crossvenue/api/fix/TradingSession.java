@@ -1,5 +1,6 @@
 package io.crossvenue.api.fix;
 
+import io.crossvenue.api.StreamBacklog;
 import io.crossvenue.api.fix.report.Answers;
 import io.crossvenue.api.fix.report.ReportedOrders;
 import io.crossvenue.api.fix.report.Reporter;
@@ -85,7 +86,7 @@ final class TradingSession implements Front.StreamListener {
         ReportedOrders reportedOrders = new ReportedOrders();
         dropCopy = trader.role() == Role.AUDITOR;
         Reporter reporter = new Reporter(tasks.session(), answers, reportedOrders, from, front::shardOf, dropCopy);
-        turns = new StreamTurns(tasks, reporter.unsent());
+        turns = new StreamTurns(tasks, reporter.unsent(), new StreamBacklog(connections.unreadOrders, trader.name()));
         Trader viewer = trader.with(Role.TRADER).withKeyHashes(List.of());
         FirstSentOrders own = new FirstSentOrders(connection >>> 2, (connection >>> 2) + TOKENS);
         Consumer<String> superseded = why -> {
@@ -123,7 +124,7 @@ final class TradingSession implements Front.StreamListener {
 
     @Override
     public void changed(Order order, Cursor after) {
-        turns.take(() -> {
+        turns.take(order, () -> {
             if (!live
                     && order.isFinal()
                     && ++openingOrders > OPENING_ORDERS_MAX
@@ -142,9 +143,7 @@ final class TradingSession implements Front.StreamListener {
 
     @Override
     public void gap(int shard) {
-        if (dropCopy) {
-            turns.take(() -> sessionContext.reporter().gap(shard));
-        }
+        turns.take(() -> sessionContext.reporter().gap(shard));
     }
 
     @Override
@@ -178,6 +177,7 @@ final class TradingSession implements Front.StreamListener {
 
     void close() {
         subscription.close();
+        turns.close();
         requests.handCancelsTo(leftCancels);
     }
 

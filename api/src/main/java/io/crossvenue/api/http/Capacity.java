@@ -1,5 +1,7 @@
 package io.crossvenue.api.http;
 
+import io.crossvenue.api.ByteBudget;
+import io.crossvenue.api.StreamBacklog;
 import io.crossvenue.api.metrics.Metrics;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.RefusalCode;
@@ -41,6 +43,7 @@ public final class Capacity {
     private final Pool reports = new Pool("execution reports", 4, 2);
     private final ByteBudget unreadRequests;
     private final ByteBudget unreadAnswers;
+    private final ByteBudget unreadOrders = StreamBacklog.newBudget();
 
     Capacity(int connectionsMax, ConnectionWatch.Patience patience, Pool requests, Pool streams, Pool exports) {
         int kept = Math.max(1, Math.min(KEPT_MAX, connectionsMax / KEPT));
@@ -160,6 +163,11 @@ public final class Capacity {
     /** Answers that their sockets have no room for. Connections with no key share one owner, whose name is empty. */
     ByteBudget unreadAnswers() {
         return unreadAnswers;
+    }
+
+    /** Orders that wait in streams. */
+    ByteBudget unreadOrders() {
+        return unreadOrders;
     }
 
     void report(Metrics metrics) {

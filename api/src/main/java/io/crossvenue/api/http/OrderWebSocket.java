@@ -1,8 +1,10 @@
 package io.crossvenue.api.http;
 
 import io.crossvenue.api.ApiThread;
+import io.crossvenue.api.StreamBacklog;
 import io.crossvenue.api.json.JsonOut;
 import io.crossvenue.core.order.Order;
+import io.crossvenue.platform.real.PendingConnections;
 import io.crossvenue.router.front.Cursor;
 import io.crossvenue.router.front.Front;
 import io.vertx.core.buffer.Buffer;
@@ -14,28 +16,29 @@ final class OrderWebSocket extends StreamSocket implements Front.StreamListener 
 
     private static final int KERNEL_BYTES = 128 << 10;
     private static final int WAITING_MAX = 20_000;
+    private static final int NEXT_PAGE_BELOW_BYTES = 1 << 20;
     private static final long PAGE_WAIT_NS = TimeUnit.MILLISECONDS.toNanos(10);
 
-    private final boolean dropCopy;
     private final boolean wantsLive;
     private final boolean wantsHeartbeat;
     private final StreamOutbox outbox;
+    private final StreamBacklog backlog;
     private final Front.Subscription subscription;
 
     private Cursor reached = Cursor.START;
     private boolean hasCursor;
 
     /** An empty owner stands for every trader. */
-    OrderWebSocket(ApiThread apiThread, HttpCall call, String owner) {
-        this(apiThread, call, owner, call.query("cursor", "live", "heartbeat", "small"));
+    OrderWebSocket(ApiThread apiThread, Capacity capacity, HttpCall call, String owner) {
+        this(apiThread, capacity, call, owner, call.query("cursor", "live", "heartbeat", "small"));
     }
 
-    private OrderWebSocket(ApiThread apiThread, HttpCall call, String owner, Query query) {
+    private OrderWebSocket(ApiThread apiThread, Capacity capacity, HttpCall call, String owner, Query query) {
         super(apiThread, call, new Pings(query.flag("heartbeat")), KERNEL_BYTES);
-        this.dropCopy = owner.isEmpty();
         this.wantsLive = query.flag("live");
         this.wantsHeartbeat = query.flag("heartbeat");
         this.hasCursor = !query.cursor().positions().isEmpty();
+        this.backlog = new StreamBacklog(capacity.unreadOrders(), call.trader().name());
         this.outbox = new StreamOutbox(apiThread.loop(), this, text -> call.offLoop(text::get), query.flag("small"));
         this.subscription = apiThread.front().stream(owner, query.cursor(), this);
     }
@@ -55,6 +58,7 @@ final class OrderWebSocket extends StreamSocket implements Front.StreamListener 
     @Override
     void release() {
         outbox.clear();
+        backlog.release();
         apiThread.loop().execute(subscription::close);
     }
 
@@ -78,16 +82,22 @@ final class OrderWebSocket extends StreamSocket implements Front.StreamListener 
         }
     }
 
-    /** A trader's program may take every message for an order, so only the drop copy is told. */
+    @Override
+    public void waits(long bytes) {
+        if (!stopped() && !backlog.mayHold(bytes)) {
+            close(TOO_SLOW, "too much is waiting in the router's streams; resume from your last cursor");
+            if (!stopped()) {
+                PendingConnections.drop(channel); // Its upgrade has not ended.
+            }
+        }
+    }
+
     @Override
     public void gap(int shard) {
-        if (dropCopy) {
-            Cursor at = reached;
-            outbox.addAfterAll(() -> JsonOut.render(
-                    at,
-                    (out, cursor) ->
-                            out.flag("gap", true).number("shard", shard).text("cursor", cursor.text())));
-        }
+        Cursor at = reached;
+        outbox.addAfterAll(() -> JsonOut.render(
+                at,
+                (out, cursor) -> out.flag("gap", true).number("shard", shard).text("cursor", cursor.text())));
     }
 
     @Override
@@ -101,7 +111,7 @@ final class OrderWebSocket extends StreamSocket implements Front.StreamListener 
 
     @Override
     public void whenReady(Runnable nextPage) {
-        if (outbox.size() <= WAITING_MAX / 4) {
+        if (outbox.bytes() < NEXT_PAGE_BELOW_BYTES || stopped()) {
             nextPage.run();
         } else {
             apiThread.loop().schedule(PAGE_WAIT_NS, () -> whenReady(nextPage));

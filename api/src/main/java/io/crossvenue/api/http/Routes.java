@@ -185,8 +185,9 @@ final class Routes {
     private void streams(BookReaders books) {
         WebSockets sockets = new WebSockets(apiThread);
         Operation.Work ofTrader = call -> sockets.open(
-                call, new OrderWebSocket(apiThread, call, call.trader().name()));
-        Operation.Work ofDesk = call -> sockets.open(call, new OrderWebSocket(apiThread, call, ""));
+                call,
+                new OrderWebSocket(apiThread, capacity, call, call.trader().name()));
+        Operation.Work ofDesk = call -> sockets.open(call, new OrderWebSocket(apiThread, capacity, call, ""));
         Operation.Work ofBooks = call -> sockets.open(call, new BookWebSocket(apiThread, call, books));
         add(GET, "/v1/stream", new Operation("streamOrders", Access.TRADER, capacity.streams(), 0, ofTrader));
         add(

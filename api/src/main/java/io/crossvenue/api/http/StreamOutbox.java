@@ -3,6 +3,7 @@ package io.crossvenue.api.http;
 import io.crossvenue.api.json.JsonOut;
 import io.crossvenue.api.json.OrderJson;
 import io.crossvenue.api.json.OrderParts;
+import io.crossvenue.core.ledger.OrderWeight;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.router.front.Cursor;
@@ -31,14 +32,15 @@ final class StreamOutbox {
     private final Function<Supplier<Buffer>, CompletableFuture<Buffer>> offLoop;
     private final @Nullable SmallUpdates small;
     /** A message is made at its turn, since a small one depends on those that were written before it. */
-    private final Map<String, Supplier<Message>> waiting = new LinkedHashMap<>();
+    private final Map<String, Entry> waiting = new LinkedHashMap<>();
 
     /** These go first, and nothing replaces them. */
-    private final Deque<Supplier<Message>> settled = new ArrayDeque<>();
+    private final Deque<Entry> settled = new ArrayDeque<>();
 
     /** The message that is being written, from {@link #written} on. Nothing else may come between its frames. */
     private @Nullable Buffer current;
 
+    private long waitingBytes;
     private int written;
     private boolean rendering;
     private boolean due;
@@ -50,7 +52,12 @@ final class StreamOutbox {
         void write(Buffer text, boolean first, boolean last);
 
         void failed(Throwable cause);
+
+        /** About how much heap is still taken after a turn of writing. */
+        default void waits(long bytes) {}
     }
+
+    private record Entry(Supplier<Message> message, long bytes) {}
 
     private record Message(Supplier<Buffer> text, boolean heavy) {}
 
@@ -66,8 +73,12 @@ final class StreamOutbox {
         return settled.size() + waiting.size();
     }
 
+    long bytes() {
+        return waitingBytes + (current == null ? 0 : current.length());
+    }
+
     void add(Order order, Cursor after) {
-        put(order.id(), () -> messageOf(order, after));
+        put(order.id(), new Entry(() -> messageOf(order, after), OrderWeight.of(order)));
         if (size() >= BATCH_MAX) {
             write();
         } else {
@@ -77,7 +88,7 @@ final class StreamOutbox {
 
     /** A message that is no order. It replaces any that waits under this name. */
     void add(String name, Supplier<Buffer> text) {
-        put(name, () -> new Message(text, false));
+        put(name, new Entry(() -> new Message(text, false), 0));
         writeSoon();
     }
 
@@ -85,13 +96,14 @@ final class StreamOutbox {
     void addAfterAll(Supplier<Buffer> text) {
         settled.addAll(waiting.values());
         waiting.clear();
-        settled.add(() -> new Message(text, false));
+        settled.add(new Entry(() -> new Message(text, false), 0));
         writeSoon();
     }
 
     void clear() {
         settled.clear();
         waiting.clear();
+        waitingBytes = 0;
         current = null;
     }
 
@@ -112,9 +124,10 @@ final class StreamOutbox {
                 parts.heavy());
     }
 
-    private void put(String name, Supplier<Message> message) {
-        waiting.remove(name);
-        waiting.put(name, message);
+    private void put(String name, Entry entry) {
+        Entry replaced = waiting.remove(name);
+        waiting.put(name, entry);
+        waitingBytes += entry.bytes - (replaced == null ? 0 : replaced.bytes);
     }
 
     /** A write can call back into this class, so no iterator is held across one. */
@@ -125,20 +138,23 @@ final class StreamOutbox {
             if (bytes >= TURN_BYTES_MAX) {
                 due = true;
                 loop.schedule(0, this::write); // Unlike a queued task, a timer lets the loop read its sockets first.
-                return;
+                break;
             } else if (current == null) {
                 renderOldest();
             } else {
                 bytes += writeFrame(current);
             }
         }
+        socket.waits(bytes());
     }
 
     @SuppressWarnings("FutureReturnValueIgnored")
     private void renderOldest() {
-        Iterator<Supplier<Message>> oldest = (settled.isEmpty() ? waiting.values() : settled).iterator();
-        Message message = oldest.next().get();
+        Iterator<Entry> oldest = (settled.isEmpty() ? waiting.values() : settled).iterator();
+        Entry entry = oldest.next();
         oldest.remove();
+        waitingBytes -= entry.bytes;
+        Message message = entry.message.get();
         written = 0;
         if (!message.heavy()) {
             current = message.text().get();

@@ -1,5 +1,6 @@
 package io.crossvenue.api.http;
 
+import io.crossvenue.api.ByteBudget;
 import io.crossvenue.api.ReadClock;
 import io.crossvenue.platform.Loop;
 import io.netty.buffer.ByteBuf;

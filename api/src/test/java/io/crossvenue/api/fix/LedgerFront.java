@@ -134,6 +134,10 @@ final class LedgerFront extends UnreliableFront {
         return List.copyOf(ledger.orders().all());
     }
 
+    void tellOfGap() {
+        followers.forEach(follower -> stream.pass(() -> follower.listener.gap(0)));
+    }
+
     int followers() {
         return followers.size();
     }

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Function;
@@ -208,6 +209,54 @@ class OrderWebSocketTest {
             }
             assertThat(server.get("/metrics", null).body()).contains("crossvenue_http_connections 1.0");
         }
+    }
+
+    @Test
+    void aTraderIsToldOfAGap() throws Exception {
+        open(server, "?cursor=1", builder -> builder.header("Authorization", "Bearer " + ALICE))
+                .request(Long.MAX_VALUE);
+        Front.StreamListener stream = server.front.streams.take();
+        server.onLoop(() -> {
+            stream.gap(0);
+            stream.changed(order(7, "a", 1), cursor(2));
+        });
+
+        assertThat(heard.take()).startsWith("{\"gap\":true,\"shard\":0");
+    }
+
+    @Test
+    void noPageIsFetchedWhileAFewLongOrdersWait() throws Exception {
+        open(server, "", builder -> builder.header("Authorization", "Bearer " + ALICE));
+        Front.StreamListener stream = server.front.streams.take();
+        CompletableFuture<Boolean> fetched = new CompletableFuture<>();
+        server.onLoop(() -> {
+            IntStream.range(0, 40).forEach(n -> stream.changed(order(n, "a", 500), cursor(n)));
+            stream.whenReady(() -> fetched.complete(true));
+            fetched.complete(false);
+        });
+
+        assertThat(fetched.get()).isFalse();
+    }
+
+    @Test
+    void oneTradersStreamsTogetherHoldOnlyTheirShareOfTheHeap() throws Exception {
+        List<OrderWebSocket> streams = new ArrayList<>();
+        for (String key : List.of(ALICE, ScriptedFront.OPERATOR, ALICE)) {
+            open(server, "?live=true", builder -> builder.header("Authorization", "Bearer " + key))
+                    .request(Long.MAX_VALUE);
+            OrderWebSocket stream = (OrderWebSocket) server.front.streams.take();
+            server.onLoop(() -> stream.live(cursor(1)));
+            assertThat(heard.take()).contains("live");
+            streams.add(stream);
+        }
+        server.onLoop(() -> {
+            streams.get(0).waits(Runtime.getRuntime().maxMemory() / 16);
+            for (OrderWebSocket stream : streams.subList(1, 3)) {
+                IntStream.range(0, 40).forEach(n -> stream.changed(order(n, "a", 500), cursor(n)));
+            }
+        });
+
+        assertThat(server.front.closedStreams.take()).isSameAs(streams.get(2));
     }
 
     @Test

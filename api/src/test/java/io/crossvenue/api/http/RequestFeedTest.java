@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.api.ApiThread;
+import io.crossvenue.api.ByteBudget;
 import io.crossvenue.api.ReadClock;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.platform.real.PendingConnections;

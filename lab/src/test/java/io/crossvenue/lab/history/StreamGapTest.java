@@ -9,6 +9,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StreamGapTest {
     private static final long RETENTION_MILLIS = 20_000;
@@ -35,6 +37,29 @@ class StreamGapTest {
     @Test
     void soDoesACursorThatThisClusterNeverReached() {
         assertThat(catchUp(new Cursor(List.of(1L << 60))).messages).containsExactly("gap on 0");
+    }
+
+    /** A FIX session resumes from the cursor in the backup, though its engine has heard of later orders. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soDoesACursorFromBeforeALoss(boolean resumedAtOnce) {
+        routers.trade("seen", 1_00);
+        Cursor saved = catchUp(Cursor.START).live.join();
+        routers.runFor(1_000);
+        var backups =
+                routers.nodes.stream().map(node -> node.machine.disk().copy()).toList();
+        routers.rest("lost");
+        routers.nodes.forEach(node -> node.machine.powerOff());
+        routers.nodes.forEach(node -> node.machine.disk().restore(backups.get(node.id)));
+        routers.nodes.forEach(Routers.Node::start);
+        routers.runFor(resumedAtOnce ? 1 : 5_000);
+
+        Heard heard = new Heard();
+        routers.ask(front -> CompletableFuture.completedFuture(front.stream("ann", saved, heard)));
+        routers.runFor(5_000);
+
+        assertThat(heard.messages).containsOnly("gap on 0");
+        assertThat(catchUp(heard.live.join()).messages).isEmpty();
     }
 
     private Heard catchUp(Cursor from) {

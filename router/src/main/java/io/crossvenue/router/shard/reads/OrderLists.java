@@ -133,6 +133,7 @@ final class OrderLists {
         long after = call.afterVersion() > committed.version() ? StreamPosition.FROM_NOW : call.afterVersion();
         long storedAfter = Math.max(call.openedAt(), StreamPosition.storedAfter(after));
         boolean foreign = call.afterVersion() > committed.version() || committed.surelySkipped(storedAfter);
+        // A FIX session's cursor is restored with the log, so only its age shows that it has missed a loss.
         Consumer<Kept> catchUp = kept -> followers.caughtUp(
                 caller,
                 call.trader(),
@@ -142,7 +143,9 @@ final class OrderLists {
                         BY_VERSION,
                         CATCH_UP_PAGE),
                 committed.version(),
-                foreign || storedAfter < kept.wholeAfter);
+                foreign
+                        || storedAfter
+                                < Math.max(kept.wholeAfter, committed.history().lostThrough()));
         if (storedAfter >= committed.evictedThrough()) {
             catchUp.accept(Kept.NONE);
         } else {

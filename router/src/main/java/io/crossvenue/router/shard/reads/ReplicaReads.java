@@ -3,6 +3,7 @@ package io.crossvenue.router.shard.reads;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.Refusal.Kind;
 import io.crossvenue.core.desk.Desk;
+import io.crossvenue.core.history.History;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.plan.BookCopy;
 import io.crossvenue.core.plan.MergedBook;
@@ -50,6 +51,7 @@ public final class ReplicaReads {
     private final Deque<TakingLimits> spareLimits = new ConcurrentLinkedDeque<>();
 
     private long publishedVersion;
+    private boolean toldOfLoss;
 
     /** @param sliced runs a task when the loop has time for it */
     public ReplicaReads(
@@ -86,6 +88,11 @@ public final class ReplicaReads {
     public void applied(Collection<Order> changed) {
         publishedVersion = committed.version();
         followers.publish(changed, publishedVersion);
+        boolean lost = committed.history().loss().startsWith(History.LOST);
+        if (lost && !toldOfLoss) {
+            followers.tellOfGap(publishedVersion);
+        }
+        toldOfLoss = lost;
     }
 
     /** Takes up the reads that were waiting for what has been applied by now. */

@@ -53,6 +53,14 @@ final class StreamFollowers {
         touched.clear();
     }
 
+    /** History was lost, and any of them may know of an order that is gone. */
+    void tellOfGap(long version) {
+        OrderPage none = OrderPage.of(List.of(), 1);
+        byTrader.values()
+                .forEach(
+                        followed -> List.copyOf(followed.callers).forEach(caller -> tell(caller, none, version, true)));
+    }
+
     /** Each follows again from its cursor. */
     void dismissAll() {
         Refusal replaced = new Refusal(Refusal.Kind.UNAVAILABLE, "the replica has taken a snapshot from another");

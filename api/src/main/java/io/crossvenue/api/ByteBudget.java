@@ -1,22 +1,22 @@
-package io.crossvenue.api.http;
+package io.crossvenue.api;
 
 import java.util.HashMap;
 import java.util.Map;
 
 /** Bytes that a router holds for its clients, with a limit for all of them and a smaller one for each. Any thread may use it. */
-final class ByteBudget {
+public final class ByteBudget {
     private final long allMax;
     private final long eachMax;
     private final Map<String, Long> heldFor = new HashMap<>();
     private long held;
 
-    ByteBudget(long allMax, long eachMax) {
+    public ByteBudget(long allMax, long eachMax) {
         this.allMax = allMax;
         this.eachMax = eachMax;
     }
 
     /** Returns whether there was room. The last charge may pass a limit, so no one answer is too large by itself. */
-    synchronized boolean charge(String owner, long bytes) {
+    public synchronized boolean charge(String owner, long bytes) {
         if (held >= allMax || heldFor.getOrDefault(owner, 0L) >= eachMax) {
             return false;
         }
@@ -25,12 +25,12 @@ final class ByteBudget {
         return true;
     }
 
-    synchronized void refund(String owner, long bytes) {
+    public synchronized void refund(String owner, long bytes) {
         held -= bytes;
         heldFor.computeIfPresent(owner, (name, own) -> own == bytes ? null : own - bytes);
     }
 
-    synchronized long held() {
+    public synchronized long held() {
         return held;
     }
 }
