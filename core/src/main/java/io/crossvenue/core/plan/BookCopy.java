@@ -33,10 +33,6 @@ public final class BookCopy {
         }
     }
 
-    public BookCopy(List<Book> books, OwnSizes own, Desk desk, long wallMicros) {
-        this(books, book -> true, own, desk, wallMicros);
-    }
-
     public BookCopy(List<Book> books, Predicate<Book> tradable, OwnSizes own, Desk desk, long wallMicros) {
         for (Book book : books) {
             Contract contract = desk.contract(book.contract());

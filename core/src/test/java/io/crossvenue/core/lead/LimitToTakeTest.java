@@ -3,7 +3,9 @@ package io.crossvenue.core.lead;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.core.Fees;
+import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Finality;
+import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.money.FeeRates;
 import io.crossvenue.core.money.FeeSchedule;
@@ -16,8 +18,11 @@ import io.crossvenue.core.order.TimeInForce;
 import io.crossvenue.core.plan.BookCopy;
 import io.crossvenue.core.plan.MergedBook;
 import io.crossvenue.core.plan.TakingLimits;
+import io.crossvenue.core.position.Valuation;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LimitToTakeTest {
     @Test
@@ -79,13 +84,37 @@ class LimitToTakeTest {
         return child.intent().size() < 16_00 && 32 * child.intent().size() < level;
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aLevelThatCannotBeTradedHasNoneAndMakesNoMark(boolean byTheVenue) {
+        TestShard shard = new TestShard(Finality.ORDERED);
+        shard.a.asks(6_000, 10);
+        shard.b.shows(true, 4_000, 10);
+        assertThat(shard.leader.markMicros("C", shard.time.wallMicros())).isEqualTo(500_000);
+
+        if (byTheVenue) {
+            shard.market.feed("A").halt(true);
+        } else {
+            shard.change(new DeskChange.SetKill(new Kill(Kill.Scope.VENUE, "A"), true));
+        }
+
+        assertThat(book(shard, Outcome.YES).asks().get(0).limitToTake()).isNull();
+        assertThat(book(shard, Outcome.YES).bids().get(0).limitToTake()).isNotNull();
+        assertThat(shard.leader.markMicros("C", shard.time.wallMicros())).isEqualTo(Valuation.NO_MARK);
+    }
+
     private static MergedBook book(TestShard shard, Outcome outcome) {
         return book(shard, outcome, new TakingLimits());
     }
 
     private static MergedBook book(TestShard shard, Outcome outcome, TakingLimits limits) {
         long now = shard.time.wallMicros();
-        return new BookCopy(shard.market.books("C"), shard.leader.ownSizes("C", now), shard.ledger.desk(), now)
+        return new BookCopy(
+                        shard.market.books("C"),
+                        shard.leader::isMarket,
+                        shard.leader.ownSizes("C", now),
+                        shard.ledger.desk(),
+                        now)
                 .merged(outcome, MergedBook.WHOLE, limits);
     }
 }

@@ -148,9 +148,6 @@ final class LeaderService {
                 own -> urgent
                         || (own.revision() > 0
                                 && own.past().supersedes(caller.envelope().desk())),
-                () -> lookup.orRefuse(caller, () -> {
-                    caller.checkKey(committed.desk());
-                    handlers.dispatch(caller);
-                }));
+                () -> lookup.orRefuse(caller, () -> handlers.dispatch(caller)));
     }
 }
