@@ -9,7 +9,6 @@ import io.crossvenue.core.desk.Resolution;
 import io.crossvenue.core.desk.Retired;
 import io.crossvenue.core.desk.SortedRows;
 import io.crossvenue.core.desk.VenueTerms;
-import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderIds;
 import java.util.ArrayList;
@@ -20,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -85,7 +83,8 @@ public final class Positions {
     }
 
     /** From now on each booking records what was held before it, and no unpaid size retires. */
-    public void keepRecords(Desk desk, long atMicros) {
+    public void keepRecords(Desk desk, long version, long atMicros) {
+        tradedVersion = version;
         recordsSinceMicros = Math.max(1, atMicros);
         table.keepRecords();
         forgottenMicros = PastContracts.lastFreedRetirementMicros(desk);
@@ -197,45 +196,8 @@ public final class Positions {
         return Optional.empty();
     }
 
-    /** Names a trader who has had a fill or a correction on one of these venues since the time. Empty if there is none. */
-    public Optional<String> filledSince(long micros, String contract, Predicate<String> venues) {
-        return in(contract).traders().stream()
-                .flatMap(trader -> of(trader, contract).parts().stream()
-                        .filter(part -> venues.test(part.venue()) && part.filledMicros() > Math.max(0, micros))
-                        .map(part -> trader + " has a fill on " + part.venue() + " that may yet be busted"))
-                .findFirst();
-    }
-
-    /** Names an unpaid position on the venue, or a fill since the time, that is not of this symbol. Empty if there is none. */
-    public Optional<String> heldUnderAnother(
-            String symbol, String venue, Contract contract, Desk desk, long sinceMicros) {
-        String name = contract.name();
-        String last = contract.on(venue) == null ? removedSymbols.of(name, venue) : contract.symbolOn(venue);
-        if (last == null
-                && in(name).traders().stream()
-                        .anyMatch(trader -> of(trader, name).costOn(venue).size() != 0)
-                && symbol.equals(Objects.requireNonNullElse(PastContracts.lastSymbol(desk, name, venue), name))) {
-            return Optional.empty();
-        } else if (symbol.equals(last) || desk.ends().resolution(name).on(venue) != null) {
-            return Optional.empty();
-        }
-        requireComplete();
-        for (String trader : in(name).traders()) {
-            TraderPosition position = of(trader, name);
-            long size = position.costOn(venue).size();
-            // Size that was booked by hand on a venue that never had a symbol is waiting for its first.
-            boolean opening = last == null
-                    && size
-                            == desk.adjustments().of(trader, name).stream()
-                                    .filter(each -> each.venue().equals(venue))
-                                    .mapToLong(Adjustment::size)
-                                    .sum();
-            long held = size != 0 && !opening ? size : position.carriedOn().contains(venue) ? position.carried() : 0;
-            if (held != 0) {
-                return Optional.of(trader + " holds " + Sizes.text(held) + " on " + venue);
-            }
-        }
-        return filledSince(sinceMicros, name, venue::equals);
+    public SymbolUse symbolUse(Desk desk, Contract contract, long sinceMicros) {
+        return new SymbolUse(this, removedSymbols, desk, contract, sinceMicros);
     }
 
     /** Books the desk's adjustments and the orders in memory, unless positions have already begun. Returns whether it did. */
@@ -349,7 +311,7 @@ public final class Positions {
                     .bookedAt(trade.fill().atMicros());
             if (table.keepsRecords()) {
                 tradedMicros = trade.fill().atMicros();
-                tradedVersion = trade.fill().version();
+                tradedVersion = Math.max(tradedVersion, trade.fill().version());
             }
         }
         return position;

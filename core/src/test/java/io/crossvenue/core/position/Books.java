@@ -194,7 +194,8 @@ final class Books {
 
     boolean takes(String symbol, String venue) {
         return ledger.positions()
-                .heldUnderAnother(symbol, venue, ledger.desk().contract(CONTRACT), ledger.desk(), 0)
+                .symbolUse(ledger.desk(), ledger.desk().contract(CONTRACT), 0)
+                .otherThan(symbol, venue)
                 .isEmpty();
     }
 

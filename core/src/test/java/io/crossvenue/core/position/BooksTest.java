@@ -344,6 +344,19 @@ class BooksTest {
         assertSoftly(softly -> softly.assertThat(books.statement(0, to).get(0)).endsWith(",40.00,0.00"));
     }
 
+    @Test
+    void theFirstAdjustmentAfterAnUpgradeChangesNoEarlierDay() {
+        books = new Books(LedgerRules.FROM_0_5);
+        books.fill("alder", 100, 2_000);
+        long to = books.cut();
+        books.fill("alder", -100, 6_000);
+        books.fill("alder", 100, 8_000);
+        books.upgrade(LedgerRules.CURRENT);
+        books.adjust("alder", 10, 5_000, 0);
+
+        assertThat(books.statement(0, to)).containsExactly("alder,0,1,100,0,0.00,0.00,-20.00,100,20.00,0.00");
+    }
+
     private Order carry(long contracts, int price) {
         books = new Books(LedgerRules.FROM_0_4);
         Order order = books.fill("alder", contracts, price);

@@ -12,6 +12,7 @@ import io.crossvenue.core.ledger.Relisting;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.market.Market;
 import io.crossvenue.core.money.Sizes;
+import io.crossvenue.core.position.SymbolUse;
 import io.crossvenue.router.shard.leader.LeaderTerm;
 import java.util.List;
 import java.util.Map;
@@ -88,16 +89,12 @@ public final class ContractChecks {
         if (old == null || !next.hasSymbolBeyond(old, desk.venues())) {
             return Optional.empty();
         }
-        long keptSinceMicros = term.wallMicros() - retentionMillis * 1_000;
+        SymbolUse use = ahead().positions().symbolUse(desk, old, term.wallMicros() - retentionMillis * 1_000);
         return isAnotherMarket(next)
-                ? unpaid(next.name())
-                        .or(() -> ahead().positions().filledSince(keptSinceMicros, next.name(), venue -> true))
+                ? unpaid(next.name()).or(() -> use.filledOn(venue -> true))
                 : desk.venues().stream()
                         .flatMap(venue -> Stream.ofNullable(next.on(venue.name())))
-                        .flatMap(listing -> ahead()
-                                .positions()
-                                .heldUnderAnother(listing.symbol(), listing.venue(), old, desk, keptSinceMicros)
-                                .stream())
+                        .flatMap(listing -> use.otherThan(listing.symbol(), listing.venue()).stream())
                         .findFirst();
     }
 
