@@ -15,10 +15,23 @@ Orders and mass cancels were dated by their arrival, narrowed by the engine's cl
 | A replacement | It waits up to half a second for the answer, and is then refused if an amendment lies in its span. |
 | A mass cancel | It waits likewise. It bars orders through the end of its span, but ends only those from before the start. If an open order lies between, it is not confirmed (`CancelReach`). |
 
-The leader applies the last rule to HTTP too. A lease's renewal still goes by arrival alone, since it is compared with no other sender's request.
+The leader applies the last rule to HTTP too. A lease's renewal still goes by its arrival, but one from an earlier Logon is refused.
 
 An order keeps only the start of its span. So one whose date is vague can be ended by a held-up cancel that in truth came first, just as it would have been refused had that cancel been saved before it.
 `RandomEnginesTest` showed this in 40 of 1,505 seeds while it judged by true times, and in none once it counted from the order's span.
+
+## What a second tester found
+
+A model-run tester tried the first version on real processes.
+
+| Found | Fix |
+|---|---|
+| An order and a mass cancel were resent over a longer way. The order's copy was dated after the first cancel, whose own copy was a repeat, so the order stayed. 0.5.0 had held here. | A bar keeps its engine's own time (`EngineTime`), which orders that engine's copies exactly. A tie keeps the order out. |
+| An order that was refused, and resent after a mass cancel on the same connection, went by its new place. | The same. |
+| A connection that was taken over had its mass cancel confirmed, although that spared the new connection's earlier order. | That counts as a doubt. |
+| The old connection's held-up heartbeat put back its lease's length. | Renewals carry their epoch. |
+| A plain rejection was not final for another engine. | Every rejection rules its ClOrdID out, also where no leader had seen the request. |
+| Rejecting the main engine's copy barred the backup from the ClOrdID that it had been told was free. | Each engine that was told may send it anew, by its date. |
 
 ## Options that lost
 

@@ -115,6 +115,9 @@ final class ClientConnection implements SessionApplication {
         front.openSession(new FixSession.Id(trader, logon.senderCompId()), id, logon.restarts(), connections.timing())
                 .whenComplete((opened, failure) -> tasks.run(() -> {
                     if (failure == null) {
+                        if (lease != null) {
+                            lease.opened(opened.epoch());
+                        }
                         start = nextExpected -> startTrading(known, logon, opened, nextExpected);
 
                         session.accept(logon);

@@ -9,6 +9,7 @@ import io.crossvenue.core.Fingerprint;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.cancel.CancelAllBars.RequestName;
+import io.crossvenue.core.cancel.EngineTime;
 import io.crossvenue.core.cancel.OrderSelection;
 import io.crossvenue.core.order.TokenRange;
 import io.crossvenue.fix.FixWriter;
@@ -90,7 +91,8 @@ final class MassCancels {
                         + origin.id()
                         + '\1'
                         + request.fields().transactMicros()),
-                origin.resent());
+                origin.resent(),
+                EngineTime.of(senderCompId, origin.decidedMicros()));
         RequestDates.Sending sending = session.dates().next(origin);
         TokenRange spared = sending.precedesNewRequests()
                 ? new TokenRange(session.finder().own().firstToken(), behind.last())

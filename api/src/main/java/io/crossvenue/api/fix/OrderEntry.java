@@ -17,6 +17,7 @@ import io.crossvenue.core.order.Terms;
 import io.crossvenue.router.call.Timing;
 import io.crossvenue.router.front.Front;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -92,7 +93,12 @@ final class OrderEntry {
             OrderOptions options = stated.options().withFix(message);
             terms = stated.with(sessionContext.lease().isEmpty() ? options : options.withLease(sessionContext.lease()));
         } catch (Refusal refusal) {
-            lookUp(refusal, () -> reject(refusal), () -> rejectMessage(Answers.NOT_ACCEPTED, refusal));
+            // No leader has seen this message, so one must yet keep the other engines' copies out.
+            lookUp(
+                    () -> sessionContext.finder().ruleOut(key, null),
+                    refusal,
+                    () -> reject(refusal),
+                    () -> rejectMessage(Answers.NOT_ACCEPTED, refusal));
             return;
         }
         sessionContext.reporter().entering(key, !inDoubt);
@@ -162,14 +168,18 @@ final class OrderEntry {
                             } else if (inDoubt) {
                                 ruleOut(terms, refusal, refusal.detail());
                             } else {
-                                lookUp(refusal, () -> refuse(terms, () -> reject(refusal)), rejectMessage);
+                                lookUp(
+                                        () -> sessionContext.finder().read(key),
+                                        refusal,
+                                        () -> refuse(terms, () -> reject(refusal)),
+                                        rejectMessage);
                             }
                         });
     }
 
     private Timing timing(Front front) {
         Timing timing = front.now().dated(date);
-        return origin.resent() ? timing.perhapsRepeated() : timing;
+        return origin.resent() ? timing.firstSentAt(Math.max(1, origin.decidedMicros())) : timing;
     }
 
     private boolean isPastDeadline(Terms terms) {
@@ -241,11 +251,12 @@ final class OrderEntry {
         return sessionContext.front().shardOf(key.contract());
     }
 
-    private void lookUp(Refusal refusal, Runnable unknown, Runnable unanswered) {
+    private void lookUp(
+            Supplier<CompletableFuture<Order>> search, Refusal refusal, Runnable unknown, Runnable unanswered) {
         sessionContext
                 .calls()
                 .call(
-                        () -> sessionContext.finder().read(key),
+                        search,
                         order -> found(order, refusal.detail()),
                         failure -> (ClusterRequests.passing(failure) ? unanswered : unknown).run());
     }

@@ -18,8 +18,8 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One replacement, until it is saved or refused. A trader takes a refusal as final, so if another copy may be held up
- * somewhere, the order's shard rules that out first.
+ * One replacement, until it is saved or refused. A trader takes a refusal as final, and a copy from this engine or another may
+ * be held up somewhere, so the order's shard rules that out first.
  */
 final class Replacement {
     private final ChangeRequest request;
@@ -74,7 +74,7 @@ final class Replacement {
         if (sessionContext.checkpoints().endsForATakeover()) {
             return;
         }
-        Timing timing = new Timing(dateAfter(order), lapsesMicros(), true, 0, null, origin.resent(), List.of());
+        Timing timing = new Timing(dateAfter(order), lapsesMicros(), true, 0, null, origin.resent(), List.of(), 0);
         sessionContext
                 .calls()
                 .change(
@@ -153,7 +153,7 @@ final class Replacement {
 
     private void refuse(@Nullable ReportedOrder reported, Refusal refusal) {
         Runnable tell = () -> tell(reported, refusal);
-        if (!inDoubt) {
+        if (!inDoubt && ClusterRequests.passing(refusal)) {
             tell.run();
             return;
         }

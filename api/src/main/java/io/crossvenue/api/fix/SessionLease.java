@@ -4,9 +4,12 @@ import io.crossvenue.api.ReadClock;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.cancel.Lease;
+import io.crossvenue.core.session.SessionEpoch;
 import io.crossvenue.router.call.Timing;
 import io.crossvenue.router.front.Front;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Renews the lease that a Logon asked for, whenever the engine is heard from. The lease does not end with the session. */
 final class SessionLease {
@@ -19,6 +22,7 @@ final class SessionLease {
     private final Runnable leaveRouter;
     private final ReadClock.Line line;
     private Timing heard = Timing.NONE;
+    private @Nullable SessionEpoch epoch;
     private long heardNs;
     private long renewedNs;
     private boolean resting;
@@ -31,6 +35,11 @@ final class SessionLease {
         this.lease = lease;
         this.leaveRouter = leaveRouter;
         renewedNs = tasks.loop().nowNs();
+    }
+
+    /** From now on a later Logon voids this connection's renewals. */
+    void opened(SessionEpoch first) {
+        epoch = first;
     }
 
     /** Call it before the message is handled, so that an order follows the renewal that it needs. */
@@ -61,7 +70,7 @@ final class SessionLease {
                 renewSoon();
             }
         });
-        front.renewLease(lease, heard).whenComplete((saved, failure) -> {
+        front.renewLease(lease, epoch == null ? heard : heard.in(epoch)).whenComplete((saved, failure) -> {
             if (failure == null) {
                 renewedNs = tasks.loop().nowNs();
             } else {
@@ -74,6 +83,9 @@ final class SessionLease {
     private void refused(Refusal refusal) {
         if (refusal.code() == RefusalCode.TOO_MANY) {
             tasks.session().end("the lease cannot begin: " + refusal.detail());
+        } else if (refusal.code() == RefusalCode.SUPERSEDED) {
+            front.recallEpochs(Objects.requireNonNull(epoch).session());
+            tasks.session().end(refusal.detail() + "; log on again");
         } else if (mayLapseElsewhere()) {
             leaveRouter.run();
         } else if (tasks.loop().nowNs() - heardNs < ttlNs() / 2) {

@@ -3,6 +3,7 @@ package io.crossvenue.api.fix;
 import static io.crossvenue.api.fix.Bench.BUY_100;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossvenue.core.Refusal;
 import io.crossvenue.core.cancel.OrderSelection;
 import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.router.call.Timing;
@@ -141,6 +142,49 @@ class MassCancelOrderTest {
         engine.send("D", "97=Y|11=after|60=" + after + "|" + BUY_100);
 
         assertThat(open()).containsExactly("after");
+    }
+
+    @Test
+    void alsoIfBothWereFirstSentOnThatConnection() {
+        RawTrader engine = bench.logOn("alice");
+        String order = "11=a|60=" + engine.time(0) + "|" + BUY_100;
+        bench.failNext(1, Refusal.Kind.TOO_FAST, false);
+        engine.send("D", order);
+        pause();
+        cancelAll(engine, "all");
+
+        engine.send("D", "97=Y|" + order);
+
+        assertThat(bench.cluster.all()).isEmpty();
+    }
+
+    @Test
+    void orIfTheCopiesTakeALongerWayAndTheCancelsIsARepeat() {
+        RawTrader old = bench.logOn("alice");
+        String time = "60=" + old.time(0);
+        old.send("q", "11=q|530=7|" + time);
+        bench.pass(3);
+        RawTrader engine = bench.connect("alice");
+        engine.clockOffsetSec = -1; // To the router this looks like a journey of a second.
+        engine.send("A", "98=0|108=30|141=Y|554=alice-key-for-tests");
+
+        engine.send("D", "97=Y|11=a|" + time + "|" + BUY_100);
+        engine.send("q", "97=Y|11=q|530=7|" + time);
+
+        assertThat(open()).isEmpty();
+        assertThat(engine.heard(35, 531)).contains("35=r 531=7");
+    }
+
+    @Test
+    void aCancelThatSparesAnEarlierOrderForItsLogonIsNotConfirmed() {
+        RawTrader old = bench.logOn("alice");
+        bench.logOn("alice").send("D", "11=a|" + BUY_100);
+        pause();
+
+        cancelAll(old, "all");
+
+        assertThat(open()).containsExactly("a");
+        assertThat(old.heard(35, 531)).contains("35=r 531=0");
     }
 
     private RawTrader holdACancelBetweenTwoOrders(HoldUp how) {

@@ -47,6 +47,23 @@ class UnknownNameTest extends OneOrderFixture {
         assertThat(cluster.all()).isEmpty();
     }
 
+    @ParameterizedTest
+    @CsvSource({"D, 11=b|, 110=5|", "G, 11=b|41=g0|, 62=20200101-00:00:00|"})
+    void aRejectionThatNeedsNoLeaderIsFinalForAnotherEngineToo(String type, String names, String fault) {
+        enterAndReplace();
+        String request = names + BUY_100.replace("38=100", "38=500");
+        String held = RawTrader.frame(alice.body(type, request));
+        RawTrader backup = secondEngine();
+
+        backup.send(type, fault + request);
+        assertThat(backup.heard(35, 11, 150)).containsAnyOf("35=8 11=b 150=8", "35=9 11=b");
+        alice.write(held);
+        bench.pass(1);
+
+        assertThat(cluster.all()).hasSize(1);
+        assertThat(size()).isEqualTo(200_00);
+    }
+
     @Test
     void aCancelOfAnEarlierLogonIsStillCarriedOut() {
         enterAndReplace();

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Each trader's recent cancel-alls. They keep out the submits that were decided before them, and let a repeat be recognised. */
 public final class CancelAllBars {
@@ -26,9 +27,11 @@ public final class CancelAllBars {
      * What a FIX engine calls its request, by which a copy on another connection is known. It is stored.
      *
      * @param resent the engine says that it may have sent it before. Two that do not say so are two requests.
+     * @param sent null unless it came over FIX, and up to release 0.5.0
      */
-    public record RequestName(long fingerprint, boolean resent) {
-        public static final RequestName NONE = new RequestName(0, false);
+    public record RequestName(
+            long fingerprint, boolean resent, @Nullable EngineTime sent) {
+        public static final RequestName NONE = new RequestName(0, false, null);
 
         boolean isCopyOf(RequestName other) {
             return fingerprint == other.fingerprint && (resent || other.resent);
@@ -178,6 +181,14 @@ public final class CancelAllBars {
                 .filter(bar -> bar.date.latestMicros() >= micros && bar.orders.covers(key, terms))
                 .map(Bar::date)
                 .toList();
+    }
+
+    /** Whether an engine has cancelled all such orders at this time by its own clock, or later. */
+    public boolean cancelledSince(EngineTime sent, OrderKey key, Terms terms) {
+        OfTrader own = byTrader.get(key.trader());
+        return own != null
+                && own.bars.stream()
+                        .anyMatch(bar -> sent.isNoLaterThan(bar.name.sent) && bar.orders.covers(key, terms));
     }
 
     /** Returns whether any had had its time. One that is far in the future is from clocks that have since been set back. */

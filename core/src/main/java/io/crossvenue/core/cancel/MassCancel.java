@@ -38,6 +38,11 @@ public record MassCancel(
         return new MassCancel(orders, micros, sparesThroughMicros, behind, logon, resent, sparesOperators);
     }
 
+    /** What it would cover if it came from another sender. */
+    public MassCancel byDatesAlone() {
+        return new MassCancel(orders, sparesAfterMicros, sparesThroughMicros, behind, null, resent, sparesOperators);
+    }
+
     public boolean covers(Order order) {
         return orders.covers(order.key(), order.terms())
                 && follows(order)

@@ -22,6 +22,9 @@ public final class RuledOutNames {
     /** For the shard. Past it, the oldest come to bar every name of their traders, but only for requests that are as old. */
     static final int ANSWERS_MAX = 10_000;
 
+    /** A FIX request that was held up for no longer than this is dated by its arrival. */
+    static final long UNSEEN_DELAY_MICROS = 50_000;
+
     private static final long EVERY_NAME = 0;
     private static final long SEVERAL_ENGINES = 0;
 
@@ -67,15 +70,20 @@ public final class RuledOutNames {
         long micros = merged == null || wasTold(sender, merged) ? 0 : merged.atMicros;
         List<Answer> told = byName.getOrDefault(DismissedIds.fingerprint(name), List.of());
         for (Answer answer : told) {
-            if (!wasTold(sender, answer)) {
-                boolean byDate = sender == null
-                        || (!resent
-                                && (sender.logon() > answer.atMicros
-                                        || told.stream().anyMatch(own -> wasTold(sender, own))));
-                micros = Math.max(micros, byDate ? answer.atMicros : ANY_DATE);
+            if (sender == null) {
+                micros = Math.max(micros, answer.atMicros);
+            } else if (!wasTold(sender, answer)) {
+                micros = Math.max(micros, resent ? ANY_DATE : barsAnEngineThrough(answer, sender, told));
             }
         }
         return micros;
+    }
+
+    private static long barsAnEngineThrough(Answer answer, SessionEpoch sender, List<Answer> told) {
+        if (sender.logon() > answer.atMicros || wasTold(sender, told.get(told.size() - 1))) {
+            return answer.atMicros;
+        }
+        return told.stream().anyMatch(own -> wasTold(sender, own)) ? answer.atMicros + UNSEEN_DELAY_MICROS : ANY_DATE;
     }
 
     /** Returns whether any had had its time. */

@@ -42,7 +42,7 @@ public final class SessionEpochs {
     public boolean raise(SessionEpoch epoch) {
         SessionEpoch highest = highest(epoch.session());
         if (highest != null && epoch.isBefore(highest)) {
-            throw new Refusal(RefusalCode.SUPERSEDED, "another Logon has taken over this SenderCompID");
+            throw takenOver();
         }
         return raiseIfLater(epoch);
     }
@@ -62,6 +62,15 @@ public final class SessionEpochs {
     public boolean makeRoom(String trader) {
         return epochs.values().stream().mapToInt(Map::size).sum() > CROWD
                 && dropSurplus(epochs.getOrDefault(trader, Map.of()), FixSessions.PER_TRADER_IN_A_CROWD);
+    }
+
+    /** Whether a later Logon of the session has been seen. */
+    public boolean isTakenOver(SessionEpoch epoch) {
+        return epoch.logon() < lastLogon(epoch.session()).logon();
+    }
+
+    public static Refusal takenOver() {
+        return new Refusal(RefusalCode.SUPERSEDED, "another Logon has taken over this SenderCompID");
     }
 
     /** The first epoch of the last Logon that binds this session. It is that of Logon 0 if there has been none. */

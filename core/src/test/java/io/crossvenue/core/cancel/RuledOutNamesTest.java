@@ -33,7 +33,8 @@ class RuledOutNamesTest {
 
         assertThat(names.barredThroughMicros(NAME, engine("main", 1), false)).isEqualTo(5);
         assertThat(names.barredThroughMicros(NAME, engine("main", 1), true)).isEqualTo(ANY_DATE);
-        assertThat(names.barredThroughMicros(NAME, engine("backup", 1), false)).isEqualTo(9);
+        assertThat(names.barredThroughMicros(NAME, engine("backup", 1), false))
+                .isEqualTo(9 + RuledOutNames.UNSEEN_DELAY_MICROS);
     }
 
     @Test

@@ -114,15 +114,15 @@ class StandingCancelsTest {
         ChangeDate elsewhere = new ChangeDate(1, 1, 8, 0);
         IntConsumer cancel = n -> cancels.cancelAlls()
                 .add(new CancelAllBars.Bar(all, new ChangeDate(n, n, 9, n), RequestName.NONE), true);
-        cancels.cancelAlls().add(new CancelAllBars.Bar(all, first, new RequestName(5, false)), true);
+        cancels.cancelAlls().add(new CancelAllBars.Bar(all, first, new RequestName(5, false, null)), true);
         IntStream.range(2, 3_000).forEach(cancel);
 
         CancelAllBars restored = new StandingCancels(cancels.state()).cancelAlls();
         assertThat(restored.has(new CancelAllBars.Bar(all, first, RequestName.NONE)))
                 .isTrue();
-        assertThat(restored.has(new CancelAllBars.Bar(all, elsewhere, new RequestName(5, true))))
+        assertThat(restored.has(new CancelAllBars.Bar(all, elsewhere, new RequestName(5, true, null))))
                 .isTrue();
-        assertThat(restored.has(new CancelAllBars.Bar(all, elsewhere, new RequestName(5, false))))
+        assertThat(restored.has(new CancelAllBars.Bar(all, elsewhere, new RequestName(5, false, null))))
                 .isFalse();
         assertThat(restored.has(
                         new CancelAllBars.Bar(new OrderSelection("ann", "C", null, "", ""), first, RequestName.NONE)))

@@ -45,12 +45,12 @@ class EpochsAcrossShardsTest {
 
     @Test
     void evenARepeatedMassCancelTellsAShardOfALogonThatItMissedAndAnOldOneIsNotRefused() {
-        cancelAll(first, new RequestName(7, false));
+        cancelAll(first, new RequestName(7, false, null));
 
-        cancelAll(new SessionEpoch(ENGINE, first.logon() + 1, 0), new RequestName(7, true));
+        cancelAll(new SessionEpoch(ENGINE, first.logon() + 1, 0), new RequestName(7, true, null));
 
         assertThat(refusalOfAnOrderFromTheFirst()).isEqualTo(RefusalCode.SUPERSEDED);
-        cancelAll(first, new RequestName(8, false));
+        cancelAll(first, new RequestName(8, false, null));
     }
 
     private SessionEpoch logOn() {

@@ -14,6 +14,8 @@ import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.session.FixSession;
+import io.crossvenue.core.session.SessionEpoch;
 import io.crossvenue.router.call.Timing;
 import io.crossvenue.venue.config.VenueSettings;
 import java.util.ArrayList;
@@ -311,6 +313,23 @@ class LeaseTest {
                 .contains("another renewal of this lease");
         routers.runFor(100);
         routers.ask(front -> front.renewLease(longer, front.now()));
+    }
+
+    @Test
+    void aFixConnectionThatWasTakenOverRenewsNothing() {
+        FixSession.Id engine = new FixSession.Id(LEASE.id().trader(), LEASE.id().name());
+        SessionEpoch old = routers.ask(front -> front.openSession(engine, 1, true, front.now()))
+                .epoch();
+        SessionEpoch next = routers.ask(front -> front.openSession(engine, 2, true, front.now()))
+                .epoch();
+        routers.refusal(routers.send(front -> front.ruleOut(next.raised(), key("none"), null, null)));
+        routers.ask(front -> front.renewLease(LEASE, front.now().in(next)));
+
+        Lease longer = new Lease(LEASE.id(), 3_600_000);
+        assertThat(routers.refused(routers.send(
+                                front -> front.renewLease(longer, front.now().in(old))))
+                        .code())
+                .isEqualTo(RefusalCode.SUPERSEDED);
     }
 
     private void quote() {

@@ -93,7 +93,8 @@ final class CallFormat {
                 .number(timing.seenRevision())
                 .optional(timing.epoch(), CallFormat::epoch)
                 .flag(timing.mayRepeat())
-                .list(timing.laterAmendIds(), ByteWriter::text);
+                .list(timing.laterAmendIds(), ByteWriter::text)
+                .number(timing.firstSentMicros());
     }
 
     private static Timing timing(ByteReader in) {
@@ -104,7 +105,8 @@ final class CallFormat {
                 in.intNumber(),
                 in.optional(CallFormat::epoch),
                 in.flag(),
-                in.list(ByteReader::text));
+                in.list(ByteReader::text),
+                in.number());
     }
 
     private static void epoch(ByteWriter out, SessionEpoch epoch) {

@@ -5,6 +5,7 @@ import io.crossvenue.core.Refusal;
 import io.crossvenue.core.Refusal.Kind;
 import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.cancel.CancelAllBars;
+import io.crossvenue.core.cancel.EngineTime;
 import io.crossvenue.core.cancel.RuledOutNames;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
@@ -14,6 +15,7 @@ import io.crossvenue.core.desk.Revision;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.session.SessionEpoch;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -74,8 +76,14 @@ public record LastWord(Timing timing, long nowMicros) {
      */
     public void checkSubmit(CancelAllBars bars, OrderKey key, Terms terms) {
         ChangeDate own = timing.date();
+        SessionEpoch epoch = timing.epoch();
         if (!own.equals(ChangeDate.NONE)) {
-            Saved latest = Saved.EARLIER;
+            // A copy's date and place are those of its second journey, so its engine's own clock has a say too.
+            boolean cancelled = epoch != null
+                    && timing.firstSentMicros() != 0
+                    && bars.cancelledSince(
+                            EngineTime.of(epoch.session().senderCompId(), timing.firstSentMicros()), key, terms);
+            Saved latest = cancelled ? Saved.SURELY_LATER : Saved.EARLIER;
             for (ChangeDate cancel : bars.datesFrom(own.earliestMicros() - TOLERANCE_MICROS, key, terms)) {
                 latest = Collections.max(List.of(latest, compareStrictly(cancel)));
             }
@@ -100,7 +108,9 @@ public record LastWord(Timing timing, long nowMicros) {
         ChangeDate own = timing.date();
         boolean oneConnection = own.sharesSourceWith(saved) && !timing.statesDecision();
         // Two stated decisions are by one client's clock, and so are exact.
-        long errorMicros = timing.statesDecision() && saved.source() < 0 ? 0 : RESOLUTION_MICROS;
+        long errorMicros = timing.statesDecision() && saved.source() < 0
+                ? 0
+                : timing.firstSentMicros() == 0 ? RESOLUTION_MICROS : TOLERANCE_MICROS;
         boolean close = saved.latestMicros() + errorMicros >= own.earliestMicros()
                 && saved.latestMicros() <= nowMicros + TOLERANCE_MICROS;
         Saved usual = compare(saved);

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param epoch of the FIX session that makes the call; else null
  * @param mayRepeat its client did not just make the id, so the same submit may have been sent before, with an earlier date
  * @param laterAmendIds of the same order's amendments that follow this one in its batch
+ * @param firstSentMicros of a resent FIX order, by its engine's own clock; else 0
  */
 public record Timing(
         ChangeDate date,
@@ -24,9 +25,10 @@ public record Timing(
         int seenRevision,
         @Nullable SessionEpoch epoch,
         boolean mayRepeat,
-        List<String> laterAmendIds) {
+        List<String> laterAmendIds,
+        long firstSentMicros) {
     /** For a call that changes nothing, or that a router makes for itself. */
-    public static final Timing NONE = new Timing(ChangeDate.NONE, 0, false, 0, null, false, List.of());
+    public static final Timing NONE = new Timing(ChangeDate.NONE, 0, false, 0, null, false, List.of(), 0);
 
     /** Under the 4 s for which a front waits, so that nothing is begun after its caller has been told of a timeout. */
     public static final long AGE_MAX_MICROS = 3_000_000;
@@ -43,7 +45,7 @@ public record Timing(
      */
     public static Timing arrived(long earliestMicros, long latestMicros, long source, long place) {
         ChangeDate date = new ChangeDate(earliestMicros, latestMicros, source, place * PARTS_MAX);
-        return new Timing(date, earliestMicros + AGE_MAX_MICROS, false, 0, null, false, List.of());
+        return new Timing(date, earliestMicros + AGE_MAX_MICROS, false, 0, null, false, List.of(), 0);
     }
 
     /** For a request that says when its user decided. That can only make it older. All its repeats share a source. */
@@ -55,7 +57,8 @@ public record Timing(
                 seenRevision,
                 epoch,
                 mayRepeat,
-                laterAmendIds);
+                laterAmendIds,
+                firstSentMicros);
     }
 
     /** The caller still wanted the change at this time or later. It is past the date's start if sending the request took long. */
@@ -74,28 +77,34 @@ public record Timing(
     }
 
     private Timing with(ChangeDate other) {
-        return new Timing(other, lapsesMicros, fixed, seenRevision, epoch, mayRepeat, laterAmendIds);
+        return new Timing(other, lapsesMicros, fixed, seenRevision, epoch, mayRepeat, laterAmendIds, firstSentMicros);
     }
 
     public Timing in(SessionEpoch sessionEpoch) {
-        return new Timing(date, lapsesMicros, fixed, seenRevision, sessionEpoch, mayRepeat, laterAmendIds);
+        return new Timing(
+                date, lapsesMicros, fixed, seenRevision, sessionEpoch, mayRepeat, laterAmendIds, firstSentMicros);
     }
 
     /** For a change whose every attempt has this date. It lapses when it would have. */
     public Timing dated(ChangeDate decided) {
-        return new Timing(decided, lapsesMicros, true, seenRevision, epoch, mayRepeat, laterAmendIds);
+        return new Timing(decided, lapsesMicros, true, seenRevision, epoch, mayRepeat, laterAmendIds, firstSentMicros);
     }
 
     public Timing seeing(int revision) {
-        return new Timing(date, lapsesMicros, fixed, revision, epoch, mayRepeat, laterAmendIds);
+        return new Timing(date, lapsesMicros, fixed, revision, epoch, mayRepeat, laterAmendIds, firstSentMicros);
     }
 
     public Timing perhapsRepeated() {
-        return new Timing(date, lapsesMicros, fixed, seenRevision, epoch, true, laterAmendIds);
+        return new Timing(date, lapsesMicros, fixed, seenRevision, epoch, true, laterAmendIds, firstSentMicros);
     }
 
     public Timing followedBy(List<String> amendIds) {
-        return new Timing(date, lapsesMicros, fixed, seenRevision, epoch, mayRepeat, amendIds);
+        return new Timing(date, lapsesMicros, fixed, seenRevision, epoch, mayRepeat, amendIds, firstSentMicros);
+    }
+
+    /** For the copy of a FIX order. */
+    public Timing firstSentAt(long engineMicros) {
+        return new Timing(date, lapsesMicros, fixed, seenRevision, epoch, true, laterAmendIds, engineMicros);
     }
 
     /** For one of a request's changes, which follow each other in the order of their indexes. */
@@ -105,12 +114,12 @@ public record Timing(
 
     /** For the rest of a job that was begun in time. */
     public Timing ageless() {
-        return new Timing(date, 0, fixed, seenRevision, epoch, mayRepeat, laterAmendIds);
+        return new Timing(date, 0, fixed, seenRevision, epoch, mayRepeat, laterAmendIds, firstSentMicros);
     }
 
     /** For a change that may rightly wait, and that is repeated with this date until a leader answers. */
     public Timing forGood() {
-        return new Timing(date, 0, true, seenRevision, epoch, mayRepeat, laterAmendIds);
+        return new Timing(date, 0, true, seenRevision, epoch, mayRepeat, laterAmendIds, firstSentMicros);
     }
 
     public void requireInTime(long nowMicros) {

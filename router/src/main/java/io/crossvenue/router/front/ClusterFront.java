@@ -212,7 +212,7 @@ public final class ClusterFront implements Front {
                     if (answers.stream().anyMatch(Notice.SparedInDoubt.class::isInstance)) {
                         outcome.completeExceptionally(new Refusal(
                                 RefusalCode.HELD_UP,
-                                "the cancel was held up, and has ended only the orders that surely came before it;"
+                                "the cancel was held up or its session was taken over, so it has ended only the orders that surely came before it;"
                                         + " send a new one if you want the others cancelled too"));
                     } else {
                         outcome.complete(null);

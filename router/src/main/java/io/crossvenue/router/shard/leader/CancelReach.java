@@ -44,13 +44,16 @@ public record CancelReach(CancelCommand.CancelAll command, boolean leavesDoubt) 
                 ledger.desk().kills().contains(new Kill(Kill.Scope.TRADER, trader)));
         // A repeat stops nothing more, so it leaves the doubt of its first attempt.
         ChangeDate first = bars.firstDateOf(new CancelAllBars.Bar(call.orders(), date, call.name()));
+        boolean takenOver = epoch != null && ledger.epochs().isTakenOver(epoch);
         return new CancelReach(
                 new CancelCommand.CancelAll(cancel, date, call.name()),
-                sureMicros(first) < first.latestMicros()
+                (sureMicros(first) < first.latestMicros() || takenOver)
                         && anyBetween(
                                 ledger,
+                                takenOver ? 0 : first.earliestMicros() - LastWord.TOLERANCE_MICROS,
                                 cancel.sparingAfter(sureMicros(first) + errorMicros),
-                                cancel.sparingAfter(first.latestMicros() + errorMicros)));
+                                cancel.sparingAfter(first.latestMicros() + errorMicros)
+                                        .byDatesAlone()));
     }
 
     /** A client that says when it decided is believed. */
@@ -60,14 +63,14 @@ public record CancelReach(CancelCommand.CancelAll command, boolean leavesDoubt) 
                 : Math.min(date.latestMicros(), date.earliestMicros() + EXACT_MICROS);
     }
 
-    private static boolean anyBetween(Ledger ledger, MassCancel least, MassCancel most) {
+    private static boolean anyBetween(Ledger ledger, long sinceMicros, MassCancel least, MassCancel most) {
         Iterator<Order> newest = ledger.orders()
                 .indexesOf(least.orders().trader())
                 .below(Long.MAX_VALUE, true)
                 .iterator();
         for (int searched = 0; newest.hasNext(); searched++) {
             Order order = newest.next();
-            if (order.createdAtMicros() + LastWord.TOLERANCE_MICROS < least.sparesAfterMicros()) {
+            if (order.createdAtMicros() < sinceMicros) {
                 return false;
             } else if (searched == SEARCHED_MAX
                     || (order.stop() == null && most.covers(order) && !least.covers(order))) {

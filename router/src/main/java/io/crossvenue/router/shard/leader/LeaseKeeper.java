@@ -9,6 +9,8 @@ import io.crossvenue.core.cancel.Leases;
 import io.crossvenue.core.gateway.TokenBucket;
 import io.crossvenue.core.ledger.CancelCommand;
 import io.crossvenue.core.ledger.Ledger;
+import io.crossvenue.core.session.SessionEpoch;
+import io.crossvenue.core.session.SessionEpochs;
 import io.crossvenue.router.call.Call;
 import io.crossvenue.router.call.Caller;
 import io.crossvenue.router.call.LastWord;
@@ -88,6 +90,10 @@ public final class LeaseKeeper {
     private void renew(Caller caller, Lease lease) {
         LastWord lastWord = context.lastWord(caller);
         lastWord.checkAge();
+        SessionEpoch epoch = lastWord.timing().epoch();
+        if (epoch != null && term.leader.ahead().epochs().isTakenOver(epoch)) {
+            throw SessionEpochs.takenOver();
+        }
         Timer timer = timer(lease, lastWord);
         Renewal last = renewals.get(lease.id());
         if (last != null && last.timer.dueNs <= served.nowNs()) {

@@ -172,6 +172,7 @@ public final class OrderHandler {
                 return;
             }
             raiseEpoch(caller);
+            ruleOutName(caller, call.key());
             Terms rejected = call.terms();
             if (rejected != null) {
                 requireNotForgotten(call.key());
@@ -180,7 +181,6 @@ public final class OrderHandler {
             } else {
                 deadline.requireNoLostNames();
             }
-            ruleOutName(caller, call.key());
             if (call.own() != null) {
                 call.own().requireNoneMeant(ahead().orders(), call.key());
             }
