@@ -12,3 +12,5 @@ A fixed share for each trader was rejected: with 1,800 traders it is 18 KB, whic
 **Cost.** The API's threads take a lock to add a line. It was not timed.
 
 **Test.** `AuditFilesTest.tradersWhoFloodAStalledWriterCostAnotherNeitherALineNorItsTerms` and `AuditedRequestTest.allThatTheRescueKeyDoesIsKeptInItsName`.
+
+**A second way in.** A model-run tester of this fix sent bodies of `%41,`, whose joined words each cost two hashes, and held up the trail's thread until a stop lost others' lines. A text now gets a bounded number of tries, past which its candidates are hidden untried, and the senders take turns. `KeyScrubberTest` and `AuditFilesTest.nobodysLineWaitsForAllOfAnothers` test these.

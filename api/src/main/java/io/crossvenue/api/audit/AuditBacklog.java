@@ -3,13 +3,15 @@ package io.crossvenue.api.audit;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 
 /**
  * The entries that wait to be written. No sender may hold more of the room than is still free, so those who flood it leave
- * room for those who do not. Any thread may use it.
+ * room for those who do not, and the senders take turns. Any thread may use it.
  */
 final class AuditBacklog {
     static final int BYTES_MAX = 32 << 20;
@@ -18,9 +20,9 @@ final class AuditBacklog {
     private static final int WHOLE_SHARE = 8;
 
     private static final int ENTRY_BYTES = 256;
-    private static final int BATCH_BYTES = 1 << 20;
+    private static final int BATCH_BYTES = 256 << 10;
 
-    private final Queue<AuditEntry> entries = new ArrayDeque<>();
+    private final Map<String, Queue<AuditEntry>> inTurn = new LinkedHashMap<>();
     private final Map<String, Long> bytesBySender = new HashMap<>();
     private long freeBytes = BYTES_MAX;
 
@@ -34,24 +36,29 @@ final class AuditBacklog {
         if (held + weight(entry) > freeBytes) {
             return false;
         }
-        entries.add(entry);
+        inTurn.computeIfAbsent(sender, first -> new ArrayDeque<>()).add(entry);
         count(sender, weight(entry));
         return true;
     }
 
-    /** Removes the oldest entries. */
+    /** Removes the oldest entry of each sender in turn. */
     synchronized List<AuditEntry> nextBatch() {
         List<AuditEntry> batch = new ArrayList<>();
-        for (long enough = freeBytes + BATCH_BYTES; freeBytes < enough && !entries.isEmpty(); ) {
-            AuditEntry entry = entries.remove();
+        for (long enough = freeBytes + BATCH_BYTES; freeBytes < enough && !inTurn.isEmpty(); ) {
+            String sender = inTurn.keySet().iterator().next();
+            Queue<AuditEntry> own = Objects.requireNonNull(inTurn.remove(sender));
+            AuditEntry entry = own.remove();
+            if (!own.isEmpty()) {
+                inTurn.put(sender, own);
+            }
             batch.add(entry);
-            count(entry.sender(), -weight(entry));
+            count(sender, -weight(entry));
         }
         return batch;
     }
 
     synchronized int size() {
-        return entries.size();
+        return inTurn.values().stream().mapToInt(Queue::size).sum();
     }
 
     private void count(String sender, long bytes) {

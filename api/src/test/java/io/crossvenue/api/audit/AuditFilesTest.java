@@ -137,12 +137,26 @@ class AuditFilesTest {
             }
             IntStream.range(0, 40).forEach(n -> trail.add(entry(KEY, 1_000, "anns order")));
             resumed.complete(true);
-            await("1970-01-02", "gap");
         }
+        await("1970-01-02", "\"stop\"");
 
         assertThat(Files.readAllLines(file("1970-01-02")))
                 .filteredOn(line -> line.contains("anns order"))
                 .hasSize(40);
+    }
+
+    @Test
+    void nobodysLineWaitsForAllOfAnothers() throws Exception {
+        try (AuditFiles trail = open(ROOMY)) {
+            CompletableFuture<Boolean> resumed = stall(trail);
+            IntStream.range(0, 1_000).forEach(n -> trail.add(entry(KEY, 0, "flood")));
+            trail.add(new AuditEntry(DAY, "http", DESK, AuditEntry.RESCUE_KEY, "", "", 0, (out, scrub) -> {}));
+            resumed.complete(true);
+            await("1970-01-02", AuditEntry.RESCUE_KEY);
+        }
+
+        assertThat(Files.readAllLines(file("1970-01-02")).subList(0, 4))
+                .anyMatch(line -> line.contains(AuditEntry.RESCUE_KEY));
     }
 
     private static CompletableFuture<Boolean> stall(AuditFiles trail) {

@@ -46,6 +46,13 @@ class KeyScrubberTest {
         assertThat(keys.scrub("a" + SHORT.substring(0, 17) + SHORT + "z", DESK)).isEqualTo("a[a key]z");
     }
 
+    @Test
+    void aTextWithTooManyPossibleKeysToTryLosesThemAndKeepsItsShortValues() {
+        assertThat(keys.scrub("{\"account\":\"" + "%41,".repeat(15_000) + "\",\"size\":5}", DESK))
+                .hasSizeLessThan(10_000)
+                .endsWith("[a key]\",\"size\":5}");
+    }
+
     private WeakReference<String> useACopyOf(String key) {
         String copy = String.valueOf(key.toCharArray());
         keys.noteUse(copy, DESK);
