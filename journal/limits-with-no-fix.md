@@ -13,7 +13,7 @@ Each argument gives two situations in which the routers see the same and should 
 | A request waited in a proxy, and its client sent no time | Its bytes, and when they reach the router, are those of a request that was just sent. Refusing every undated change would break all of 0.3.0's clients. | [`Crossvenue-Decided`](dating-changes.md), which the command line and the console send, and `enterBy`. FIX messages carry their time. |
 | An undated repeat of a forgotten order, when only a waived venue knows of the loss | In one history this submit traded and was forgotten. In the other a different one was, and this one is new. Disks and request are the same, and the only witness is the venue that does not list. | Nothing trades without the waiver. [A dated repeat is refused](bugs/forgotten-order-trades-again.md). |
 | A pull misses a venue that was added while its router was away | That router's disk and file are the same whether or not one was added. A pull is for times with no majority, so no peer need be there to say. It could not log on there anyway, unless its file has the venue, and then it pulls there too. | The report lists each venue that was pulled, and the runbook says to check. |
-| A pull's router dies before it reaches a leader | If the shard had no child, or was cancelling each itself, [the others see the same](bugs/pull-hidden-by-a-logged-cancel.md) with and without the pull. | Any other pulled child stops the shard, and so does the router's return. |
+| New orders trade after a pull whose router has died | If the shard had no child, or was cancelling each itself, the others see the same with and without the pull. | [Older orders wait](possible-pulls.md). Any other pulled child stops the shard, and so does the router's return. |
 
 Other limits have arguments of their own:
 
@@ -22,7 +22,7 @@ Other limits have arguments of their own:
 - [Size behind a lost child, on a venue with no rule against self-trades](bugs/lost-resting-child-hides-a-venue.md)
 - [Going back to 0.3.0](going-back-to-an-earlier-release.md)
 - [A ClOrdID that is reused before its refusal is known to be read](bugs/refused-name-outlives-its-refusal.md)
-- [A pull that only a dead router knows of](bugs/pull-hidden-by-a-logged-cancel.md), also [after an upgrade from 0.1.0](bugs/pull-after-an-upgrade-from-0.1.0.md)
+- [A pull that only a dead router knows of](possible-pulls.md), also [after an upgrade from 0.1.0](bugs/pull-after-an-upgrade-from-0.1.0.md)
 
 ## Limits that follow from our design
 

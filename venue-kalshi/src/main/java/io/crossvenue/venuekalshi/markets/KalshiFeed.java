@@ -35,6 +35,10 @@ public final class KalshiFeed implements FeedSession {
     private static final long USUAL_CACHE_NS = 5_000 * Time.MILLIS;
     private static final long FEE_TURN_NS = 250 * Time.MILLIS;
     private static final int TICKERS_PER_READ = 100;
+    /** The next change may trail the engine by half as much again as the last did, and by this much more. */
+    private static final long LAG_JITTER_MICROS = 10_000;
+
+    private static final int SNAPSHOT_AWAITED_POLLS = 5;
 
     /** The feeds of many routers could take a whole limit. So after a refusal for the rate, most of so many polls are left out. */
     private static final int SPARING_POLLS = 16;
@@ -62,6 +66,9 @@ public final class KalshiFeed implements FeedSession {
 
     private long lastReadHeard;
     private int sparingPollsLeft;
+    /** Counts down from a subscription until any snapshot comes. One market that gets none must not break the feed again and again. */
+    private int snapshotPollsLeft;
+
     private boolean reading;
     private boolean halted;
     private boolean closed;
@@ -116,6 +123,10 @@ public final class KalshiFeed implements FeedSession {
 
     private void poll() {
         if (closed) {
+            return;
+        }
+        if (snapshotPollsLeft > 0 && --snapshotPollsLeft == 0) {
+            stream.close("it sent no snapshot of its books");
             return;
         }
         sparingPollsLeft = Math.max(0, sparingPollsLeft - 1);
@@ -214,6 +225,7 @@ public final class KalshiFeed implements FeedSession {
         }
         if (!added.isEmpty()) {
             stream.subscribe("orderbook_delta", subscription);
+            snapshotPollsLeft = SNAPSHOT_AWAITED_POLLS;
             fees.hurry();
         }
     }
@@ -252,9 +264,11 @@ public final class KalshiFeed implements FeedSession {
         public void message(String type, JsonNode body) {
             MarketBook book = books.get(body.path("market_ticker").asText(""));
             if (type.equals("ok")) {
+                long deliveredMicros = stream.venueMicros() - lagMicros * 3 / 2 - LAG_JITTER_MICROS;
                 // A lag that has just grown must not make the feed seem silent.
-                throughMicros = Math.max(Math.max(throughMicros, saidMicros + 1), stream.venueMicros() - lagMicros);
+                throughMicros = Math.max(Math.max(throughMicros, saidMicros + 1), deliveredMicros);
             } else if (book != null && type.equals("orderbook_snapshot")) {
+                snapshotPollsLeft = 0;
                 book.snapshot(body);
             } else if (book != null && type.equals("orderbook_delta")) {
                 changed(book, body);

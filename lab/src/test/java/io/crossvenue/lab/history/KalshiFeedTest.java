@@ -1,0 +1,128 @@
+package io.crossvenue.lab.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.crossvenue.adapter.FeedSession;
+import io.crossvenue.adapter.VenueAccess;
+import io.crossvenue.adapter.VenueAddress;
+import io.crossvenue.core.desk.ListingTerms;
+import io.crossvenue.lab.scenario.PublishedTerms;
+import io.crossvenue.platform.Host;
+import io.crossvenue.platform.Loop;
+import io.crossvenue.venue.Venue;
+import io.crossvenue.venue.config.OtherOrders;
+import io.crossvenue.venue.config.SettingsChange;
+import io.crossvenue.venue.config.VenueConfig;
+import io.crossvenue.venue.config.VenueEvent;
+import io.crossvenue.venue.config.VenueSettings;
+import io.crossvenue.venue.kalshi.DeskKey;
+import io.crossvenue.venuekalshi.KalshiAdapter;
+import io.crossvenue.venuekalshi.wire.SigningKey;
+import io.crossvenue.virtual.World;
+import java.math.BigDecimal;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** The adapter's feed alone, on a still market whose changes trail the engine. */
+class KalshiFeedTest implements FeedSession.Listener {
+    private final World world = new World(1);
+    private final VenueConfig config = PlainVenues.configOf(
+            "alder",
+            1,
+            new ObjectMapper().convertValue(Map.of("protocol", "kalshi", "feedLagMs", 120), VenueSettings.class));
+    private final Venue venue = new Venue(world.machine("alder").start(), config);
+    private final List<Long> caughtUpAtEachChange = new ArrayList<>();
+    private FeedSession feed;
+    private long caughtUpMicros;
+    private String closedBecause = "";
+    private Runnable beforeSubscribing = () -> {};
+
+    @Test
+    void itNeverPassesAChangeThatIsOnItsWayThoughTheLagVaries() {
+        open();
+
+        for (int size = 1; size <= 200; size++) {
+            play(new VenueEvent.SetSettings(
+                    new ObjectMapper().convertValue(Map.of("feedLagMs", 120 + size % 2 * 30), SettingsChange.class),
+                    null));
+            long changedAt = world.wallMicros();
+            OtherOrders book = new OtherOrders(List.of(), List.of(new OtherOrders.Order(new BigDecimal("0.50"), size)));
+            venue.loop().execute(() -> venue.setBook("C0", book));
+            world.runFor(Duration.ofMillis(607));
+            assertThat(caughtUpMicros).isGreaterThan(changedAt);
+            // Until its first change, a feed cannot know its lag.
+            assertThat(size == 1 || caughtUpAtEachChange.get(0) < changedAt)
+                    .as("change %d", size)
+                    .isTrue();
+            caughtUpAtEachChange.clear();
+        }
+        assertThat(closedBecause).isEmpty();
+    }
+
+    @Test
+    void itClosesIfItsSnapshotsAreLost() {
+        beforeSubscribing = () -> play(new VenueEvent.FeedFreeze(1.0));
+        open();
+
+        world.runFor(Duration.ofSeconds(6));
+
+        assertThat(closedBecause).contains("snapshot");
+    }
+
+    private void open() {
+        Host host = world.machine("router").start();
+        Loop loop = host.newLoop("feeds");
+        VenueAddress address = new VenueAddress(
+                "alder",
+                config.fix(),
+                config.feed(),
+                PublishedTerms.of(config, Path.of("/key.pem")).settings());
+        VenueAccess access = new VenueAccess(address, loop, host.network(null), "", loop::wallMicros);
+        loop.execute(
+                () -> feed = new KalshiAdapter(SigningKey.ofPem(DeskKey.privatePem(config))).openFeed(access, this));
+        world.runFor(Duration.ofMillis(500));
+        beforeSubscribing.run();
+        world.runFor(Duration.ofMillis(200));
+        loop.execute(() -> feed.subscribe(Map.of(0, "C0")));
+        world.runFor(Duration.ofSeconds(2));
+    }
+
+    private void play(VenueEvent event) {
+        venue.loop().execute(() -> venue.play(event));
+    }
+
+    @Override
+    public void level(int key, boolean bid, int price, long size) {
+        caughtUpAtEachChange.add(caughtUpMicros);
+    }
+
+    @Override
+    public void caughtUp(long venueMicros) {
+        caughtUpMicros = venueMicros;
+    }
+
+    @Override
+    public void closed(String why) {
+        closedBecause = why;
+    }
+
+    @Override
+    public void opened() {}
+
+    @Override
+    public void reset(int key, FeedSession.SymbolState state) {}
+
+    @Override
+    public void terms(int key, ListingTerms terms) {}
+
+    @Override
+    public void resolved(int key, int payout) {}
+
+    @Override
+    public void halted(boolean halted) {}
+}
