@@ -8,6 +8,8 @@
 
 **Fix.** Leaders and followers count each fill of a resting child as the desk's own until the feed reaches the venue's time for that fill. An end adds only what was left.
 
+Kalshi's adapter can only estimate its feed's time, and a model-run tester of prices saw it pass a fill just before the update came. So a fill counts for up to 100 ms more while its level is unchanged.
+
 **Cost.** One small record for each such fill, kept for half a second.
 
 **Test.** `OwnOrdersTest.eachFillIsTheDesksOwnUntilTheFeedHasShownIt`.

@@ -586,6 +586,8 @@ class OwnOrdersTest {
         shard.a.reports(
                 WORKING, 10, new Execution("x", 5_000, 10_00, 0, tradedMicros, first.liquidity(), first.restatement()));
         assertThat(othersOnTheBestOffer()).containsOnly(40_00L);
+        shard.market.feed("A").caughtUp(tradedMicros); // Some adapters can only estimate this time.
+        assertThat(othersOnTheBestOffer()).containsOnly(40_00L);
         shard.a.asks(5_000, 130);
         shard.market.feed("A").caughtUp(tradedMicros);
         assertThat(othersOnTheBestOffer()).containsOnly(40_00L);

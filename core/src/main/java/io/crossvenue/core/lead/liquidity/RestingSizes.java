@@ -27,6 +27,9 @@ public final class RestingSizes {
     /** A feed that is further behind than this is out of use, or its venue's clock is not ours. */
     private static final long SHOWN_FOR_MICROS = 500_000;
 
+    /** Some adapters can only estimate their feed's time, which may then pass a fill before its update comes. */
+    private static final long FEED_TIME_ERROR_MICROS = 100_000;
+
     /** By contract and number, the open standing orders that a standby has not indexed. */
     private final Map<String, Map<Long, Order>> moving = new HashMap<>();
 
@@ -45,11 +48,19 @@ public final class RestingSizes {
     /**
      * Size of a child that had joined its venue's book by that time, or had left it.
      *
-     * @param venueMicros a feed that has reached this time shows it
+     * @param venueMicros a feed that has reached this time should show it
+     * @param shownBefore what its level showed while the feed was short of that time; negative if that is not known
      */
-    private record Change(Order order, Child child, long size, boolean joined, long atMicros, long venueMicros) {
+    private record Change(
+            Order order, Child child, long size, boolean joined, long atMicros, long venueMicros, long shownBefore) {
         Change(Order order, Child child, long size, boolean joined, long atMicros) {
-            this(order, child, size, joined, atMicros, atMicros);
+            this(order, child, size, joined, atMicros, atMicros, -1);
+        }
+
+        boolean isOn(Book book) {
+            long pastMicros = book.feed().caughtUpMicros() - venueMicros;
+            return pastMicros >= FEED_TIME_ERROR_MICROS
+                    || (pastMicros >= 0 && shown(book, order, child) != shownBefore);
         }
     }
 
@@ -82,7 +93,7 @@ public final class RestingSizes {
         }
 
         void addUnshown(Book book, Deque<Change> recent) {
-            recent.removeIf(change -> change.venueMicros <= book.feed().caughtUpMicros());
+            recent.removeIf(change -> change.isOn(book));
             for (Change change : recent) {
                 if (change.joined) {
                     doubt(change.order, change.child, change.size);
@@ -210,11 +221,21 @@ public final class RestingSizes {
     public void filled(Order order, Child before, Child after) {
         if (after.intent().resting() && after.filled() > before.filled()) {
             long size = after.filled() - before.filled();
-            note(new Change(order, after, size, false, order.updatedAtMicros(), lastTradedMicros(order, after)));
+            long tradedMicros = lastTradedMicros(order, after);
+            Book book = liquidity.bookOf(order, after);
+            long shown = book != null && book.feed().caughtUpMicros() < tradedMicros ? shown(book, order, after) : -1;
+            note(new Change(
+                    order,
+                    after,
+                    size,
+                    false,
+                    order.updatedAtMicros(),
+                    tradedMicros == 0 ? order.updatedAtMicros() : tradedMicros,
+                    shown));
         }
     }
 
-    /** On the venue's clock, if the venue has said when. */
+    /** On the venue's clock, or 0 if the venue has not said when. */
     private static long lastTradedMicros(Order order, Child child) {
         Fill last =
                 order.fills().isEmpty() ? null : order.fills().get(order.fills().size() - 1);
@@ -223,7 +244,7 @@ public final class RestingSizes {
                         && last.venueAtMicros() != 0
                         && child.itemised() == child.filled()
                 ? last.venueAtMicros()
-                : order.updatedAtMicros();
+                : 0;
     }
 
     void ended(Order order, Child child, long atMicros) {
@@ -255,6 +276,11 @@ public final class RestingSizes {
                 return recent.isEmpty() ? null : recent;
             });
         }
+    }
+
+    private static long shown(Book book, Order order, Child child) {
+        Place place = placeOf(order, child);
+        return book.side(place.side).sizeAt(place.price);
     }
 
     private static Place placeOf(Order order, Child child) {
