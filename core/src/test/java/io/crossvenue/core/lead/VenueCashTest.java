@@ -69,11 +69,26 @@ class VenueCashTest {
 
     @Test
     void closingSizeThatWasCarriedOverWithNoVenueNeedsNoCash() {
+        carryAShortAndSpendAllOnA();
+
+        assertThat(sent(shard.buy(TimeInForce.IOC))).containsExactlyInAnyOrder("A 50", "B 50");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100, B 20", "0, A 20"})
+    void anOrderOfOneRoundCountsOnCarriedSizeOnlyIfNoVenueIsSureToTakeIt(long dollarsOnB, String child) {
+        carryAShortAndSpendAllOnA();
+        fund("B", dollarsOnB);
+        Terms terms = terms(Side.BUY, 20, 5_200, TimeInForce.IOC);
+
+        assertThat(sent(shard.submit(terms.with(terms.options().withWorkForMillis(0)))))
+                .containsExactly(child);
+    }
+
+    private void carryAShortAndSpendAllOnA() {
         shard.leader.propose(new PositionCommand.CarryPositions(
                 0, List.of(new Holding.Named("U", "C", new Holding(-20_00, 0))), false));
         fund("A", 0);
-
-        assertThat(sent(shard.buy(TimeInForce.IOC))).containsExactlyInAnyOrder("A 50", "B 50");
     }
 
     @Test

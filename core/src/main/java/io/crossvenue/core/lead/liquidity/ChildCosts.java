@@ -11,6 +11,7 @@ import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
+import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.position.DeskHolding;
 import io.crossvenue.core.position.Positions;
 import io.crossvenue.core.venue.VenueReport;
@@ -26,11 +27,13 @@ public final class ChildCosts {
     }
 
     /** The most of this size that the book's venue can pay for, at a price of YES. */
-    public long affordable(Book book, Side side, int price, long size) {
+    public long affordable(Book book, Terms terms, int price, long size) {
         if (!liquidity.gateway(book).funds().limited()) {
             return size;
         }
-        long closable = closable(book, side);
+        Side side = terms.yesSide();
+        long carried = carried(book, side);
+        long closable = closable(book, side, carried > 0 && mayRiskAReject(book, terms, size) ? carried : 0);
         if (covered(book, side, price, size, closable)) {
             return size;
         }
@@ -41,6 +44,16 @@ public final class ChildCosts {
             steps += tried <= size && covered(book, side, price, tried, closable) ? more : 0;
         }
         return steps * step;
+    }
+
+    /** An order of one round gets no second try, so it prefers a venue that is sure to take it. */
+    private boolean mayRiskAReject(Book book, Terms terms, long size) {
+        Side side = terms.yesSide();
+        return terms.options().workForMillis() != 0
+                || liquidity.books(book.contract(), terms).stream()
+                        .filter(other -> liquidity.ready(other) && liquidity.showsWithinLimit(other, terms))
+                        .noneMatch(other ->
+                                covered(other, side, other.bestPrice(side.opposite()), size, closable(other, side, 0)));
     }
 
     private boolean covered(Book book, Side side, int price, long size, long closable) {
@@ -83,7 +96,7 @@ public final class ChildCosts {
                 : Math.max(
                         0,
                         stakeMicros(book, own.side(), own.price(), size)
-                                - returnedMicros(size, closable(book, own.side())));
+                                - returnedMicros(size, closable(book, own.side(), carried(book, own.side()))));
     }
 
     /** The cost with the fee, if the child closes nothing. */
@@ -102,9 +115,13 @@ public final class ChildCosts {
      * The most that a child may close there. Carried size may be on any venue, and each venue has its own rule for resting
      * children that close the same position, so the venue's reject decides both.
      */
-    private long closable(Book book, Side side) {
+    private long closable(Book book, Side side, long carried) {
+        return Math.max(0, carried - side.cost(proposals.ledger().positions().onVenue(book.contract(), book.venue())));
+    }
+
+    private long carried(Book book, Side side) {
         Positions positions = proposals.ledger().positions();
-        long size = -side.cost(positions.onVenue(book.contract(), book.venue()));
+        long size = 0;
         DeskHolding holding = positions.in(book.contract());
         if (holding.anyCarried()) {
             for (String trader : holding.traders()) {
@@ -112,6 +129,6 @@ public final class ChildCosts {
                         0, -side.cost(positions.of(trader, book.contract()).carried()));
             }
         }
-        return Math.max(0, size);
+        return size;
     }
 }

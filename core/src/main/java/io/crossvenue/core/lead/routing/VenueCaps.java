@@ -44,7 +44,7 @@ record VenueCaps(Proposals proposals, Liquidity liquidity, YieldingCloses closes
     /** The most of this size that may go to the book, at a price of YES. */
     long most(Taker taker, Book book, int price, long size) {
         return capped(taker, book)
-                ? liquidity.costs.affordable(book, taker.side(), price, Math.min(size, held(taker, book)))
+                ? liquidity.costs.affordable(book, taker.terms(), price, Math.min(size, held(taker, book)))
                 : size;
     }
 
