@@ -380,7 +380,7 @@ public final class Leader {
                 .filter(ListingState::unknownSymbol);
     }
 
-    /** Listings that have been crossed since they were added, and are not used. */
+    /** Listings that have stayed crossed, and are not used. */
     public Stream<ListingState> crossedListings() {
         return ahead().listingChecks()
                 .crossed()

@@ -16,8 +16,9 @@
  * which are cheaper than anything left elsewhere, so that a miss needs no second trip.
  *
  * <p>The limit must hold for the smallest fill, at the child's price and at any better one, on or off the tick. Where
- * only a smaller child keeps the limit, a level is taken in several, if each can have 16 contracts or more, or if 32
- * are enough. A quote shows only the first of them.
+ * only a smaller child keeps the limit, a level is taken in several, one after another. A quote shows only the first of
+ * them. Over 32 children of under 16 contracts each are crumbs. A shard's standing orders send a venue 250 crumbs in a
+ * run, or 50 a second, and otherwise rest for 5 s. They take none that could bring them to a cap on children or fills.
  *
  * <p>When no free size is left, an {@code ioc} order routes what its children give back, and waits for the size that it
  * took to return. If it can expect to win as much as seven of the desk's usual orders, it waits 500 ms, or ten round
@@ -72,7 +73,8 @@
  *   <li>A child has claimed the size, and may have overtaken the order's own child or found better size on its way. The
  *       share waits in the same way.
  *   <li>The size may be the desk's own. The share waits up to 2 s for the feed to show that the desk's child has come
- *       or gone. If the feed has passed that child's expiry, or shows less than the desk has there, the venue is asked.
+ *       or gone. If the feed has passed that child's expiry, shows less than the desk has there, or has fallen by more
+ *       than the size ahead of it, the venue is asked.
  *   <li>The venue's feed has just broken. The share waits up to 2 s from its last word, until it sends a new book or
  *       the other venues' prices move.
  *   <li>The venue is out of messages. The share waits until it can take a child, for as long as the order's time
@@ -93,7 +95,7 @@
  * market moved away.
  *
  * <p>No more orders wait for a venue than its configured message limit can serve in their time, oldest first. The
- * others take the next best price at once. An {@code ioc} order that has nothing else to take goes on waiting, however
+ * others take the next best price at once. Beyond the shard's own part of that limit, the messages may never come. An {@code ioc} order that has nothing else to take goes on waiting, however
  * long the queue is, and also for size that another order's waiting share may yet give up. Without {@code workForMs},
  * it ends 100 ms before its time is up.
  *
@@ -102,6 +104,8 @@
  * <h2>Paying for speed</h2>
  *
  * <p>A venue is slow if its recent round trips take 25 ms longer than twice those of the quickest venue with an offer.
+ * With no recent trip, its lists, its last trip and its logon stand in. If they leave a doubt, it is neither paid for
+ * nor given up.
  * Size behind a colleague needs two trips. An order that pays for speed still waits for size that no other venue has,
  * but its price comes off the worth of each contract that has yet to come back. {@code paidForSpeed} goes by the prices
  * that the books showed when each child was planned.
