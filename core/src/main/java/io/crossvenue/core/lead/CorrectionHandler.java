@@ -73,11 +73,11 @@ final class CorrectionHandler {
         return order.isFinal() || (child != null && child.settledByHand());
     }
 
-    void settleByHand(CorrectionCommand.SettleByHand command, Consumer<@Nullable Refusal> outcome) {
+    void settleByHand(CorrectionCommand.SettleByHand command, Runnable lastCheck, Consumer<@Nullable Refusal> outcome) {
         Order order = proposals.order(command.settle().order());
         Child child = order.child(command.settle().childId());
         if (child == null || child.settled()) {
-            outcome.accept(propose(command)); // The ledger says what is wrong.
+            outcome.accept(propose(command, lastCheck)); // The ledger says what is wrong.
             return;
         }
         Gateway gateway = gateways.apply(child.venue());
@@ -87,7 +87,7 @@ final class CorrectionHandler {
         };
         gateway.askIfLive(order.terms(), child, current, obstacle -> {
             Refusal refusal = switch (obstacle) {
-                case NONE -> propose(command);
+                case NONE -> propose(command, lastCheck);
                 case LIVE -> conflict(child, "%s still reports %s as live; cancel its order instead");
                 case LAST_SEEN_LIVE ->
                     conflict(
@@ -277,8 +277,9 @@ final class CorrectionHandler {
         return new Refusal(Refusal.Kind.CONFLICT, format.formatted(child.venue(), child.id()));
     }
 
-    private @Nullable Refusal propose(Command command) {
+    private @Nullable Refusal propose(Command command, Runnable check) {
         try {
+            check.run();
             proposals.propose(command);
             return null;
         } catch (Refusal refusal) {

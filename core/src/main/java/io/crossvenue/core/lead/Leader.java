@@ -264,8 +264,9 @@ public final class Leader {
     }
 
     /** Asks the child's venue first, and then gives the refusal, or null if the settlement has been proposed. */
-    public void settleByHand(CorrectionCommand.SettleByHand settle, Consumer<@Nullable Refusal> outcome) {
-        corrections.settleByHand(settle, outcome);
+    public void settleByHand(
+            CorrectionCommand.SettleByHand settle, Runnable lastCheck, Consumer<@Nullable Refusal> outcome) {
+        corrections.settleByHand(settle, lastCheck, outcome);
     }
 
     /** The child's venue lists it as cancelled because the desk asked. */

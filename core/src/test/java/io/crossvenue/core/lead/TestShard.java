@@ -192,6 +192,7 @@ final class TestShard implements LeaderListener, Ledger.Listener {
         leader.settleByHand(
                 new CorrectionCommand.SettleByHand(
                         new OrderEdit.Settle(order, a.child().childId(), List.of(fills), "ops", "by phone"), route),
+                () -> {},
                 refusal -> outcome.add(Optional.ofNullable(refusal)));
         commit();
         return outcome;

@@ -349,7 +349,7 @@ public final class OrderHandler {
             }
             requireOpen(order);
             context.lastWord(caller).checkAge();
-            term.leader.settleByHand(settle, refusal -> {
+            term.leader.settleByHand(settle, () -> lookup.checkKey(caller), refusal -> {
                 Order after = ahead().orders().byNumber(order.number());
                 // Another copy may have been taken while this one waited for the venue.
                 if (refusal == null || (after != null && HandSettlement.isRepeat(after, settle))) {
