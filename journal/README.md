@@ -17,6 +17,7 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [Waiting for refills](waiting-for-refills.md)
 - [Reaching past a leg](free-reach.md)
 - [The price against 0.4.0](price-against-0.4.0.md)
+- [The price against 0.5.0](price-against-0.5.0.md)
 - [Where the surplus went, and where each routing target stands](where-surplus-went.md)
 - [Prices that run away](running-prices.md)
 - [Paying for speed](paying-for-speed.md)

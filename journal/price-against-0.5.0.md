@@ -17,3 +17,11 @@ The question was whether the fixes of cash, waits and small children keep 0.5.0'
 | `hot-contract` | `fillShare`, % | 89.0 | 89.2 | +0.3 ± 0.4 |
 | `hot-contract` | Children for each parent | 2.15 | 2.87 | +0.72 ± 0.09 |
 | `hot-contract` | p99 to done, ms | 80 | 92 | +11 ± 6 |
+
+Every audit was clean, and neither figure is lower beyond its noise. The cost is a third more children. We put that down to [crumbs](bugs/u7-larger-order-fills-less.md), which alone took the campaign's first 450 seeds from 260,000 children to 396,000. With crumbs paced at 100 a second in place of 50, two seeds of `desk-peak` had 2.94 children for each parent.
+
+The simulator counts CPU as free, and we did not time real processes. These scenarios have one shard and no balances, so they do not test the fixes of cash or of shared limits.
+
+## The audit's excuses
+
+Two excuses for cash are narrower: a late answer holds none, and a reject covers only its own contract and side. Two others stay. The one near a venue's message limit still goes by a shard's own part, since shards share nothing of a very low limit. The one for a colleague's late report is still needed when the feed does not show the fill.
