@@ -1,6 +1,7 @@
 package io.crossvenue.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.client.ApiClient;
 import java.io.IOException;
@@ -16,6 +17,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** {@code admin reconcile --book}, with a child in every state, and with every fault in the file. */
 class BookingLostFillsTest {
@@ -92,6 +95,16 @@ class BookingLostFillsTest {
         assertThat(book("birch", LOST).out()).contains("has alder's child");
 
         assertThat(booked()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/w1-booking-on-absence.md", withExceptions = MultipleFailuresError.class)
+    void aWrongSideIsNotBookedFromARecordOfLostFillsAlone() throws IOException {
+        router.export = HEADINGS;
+
+        assertThat(book("alder", Fault.OTHER_SIDE.spoil.apply(LOST)).out()).contains("2 differ");
+
+        assertSoftly(promise -> promise.assertThat(booked()).isEmpty());
     }
 
     @Test

@@ -7,6 +7,7 @@ import static io.crossvenue.core.desk.Desks.trader;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.Fees;
 import io.crossvenue.core.Refusal;
@@ -16,6 +17,8 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 class DeskRepairTest {
     private static final Kill ANN = new Kill(Kill.Scope.TRADER, "ann");
@@ -223,6 +226,21 @@ class DeskRepairTest {
         assertThat(DeskChanges.each(DeskRepair.of(FIRST, lost), DeskChange.MissedKill.class))
                 .containsExactly(new DeskChange.MissedKill(ANN, 77));
         assertThat(repair(FIRST, lost).kills()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/w13-repair-and-freed-names.md", withExceptions = MultipleFailuresError.class)
+    void aLostAdjustmentStandsThoughItsIdHasBeenUsedForAnotherContract() {
+        List<Revision> shared = after(FIRST, contract("C1", "S1")).history();
+        ShardBooks healthy = new ShardBooks(shared).save("ann", adjust("a1", "C0"));
+        ShardBooks first =
+                new ShardBooks(shared).save("olga", adjust("a1", "C1")).repair(healthy.desk());
+        assertThat(first.notPutBack()).contains("adjustment a1 (800 at 0.25 for ann in C0 on A)");
+
+        long held =
+                healthy.adopt(first.desk()).ledger.positions().of("ann", "C0").size();
+
+        assertSoftly(promise -> promise.assertThat(held).isEqualTo(800_00));
     }
 
     @Test
