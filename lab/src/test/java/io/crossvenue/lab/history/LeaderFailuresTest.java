@@ -6,14 +6,24 @@ import io.crossvenue.core.lead.jobs.Tactics;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderRef;
+import io.crossvenue.core.order.Outcome;
+import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.Stop;
+import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.order.TimeInForce;
+import io.crossvenue.core.plan.Offer;
+import io.crossvenue.core.plan.Planner;
 import io.crossvenue.router.RouterEvent;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** A bug that one order trips ends that order, and at most some terms. */
 class LeaderFailuresTest {
+    /** An order of this size is planned with twice as much. */
+    private static final long OVERPLANNED = 7_00;
+
     private final Routers routers = Routers.trading(1);
     /** The router throws whenever it asks about a venue for the order named "bad" from within this class. */
     private String failingIn = "";
@@ -22,6 +32,12 @@ class LeaderFailuresTest {
     void plantTheBug() {
         routers.world.survivesBugs = true;
         routers.tactics = new Tactics() {
+            @Override
+            public List<Offer> split(List<Offer> offers, Terms terms, long size) {
+                List<Offer> legs = Tactics.super.split(offers, terms, size);
+                return size != OVERPLANNED ? legs : Planner.together(legs, legs, terms.side());
+            }
+
             @Override
             public boolean mayUse(Order order, String venue) {
                 if (order.key().clientOrderId().equals("bad") && calledFrom(failingIn)) {
@@ -62,6 +78,18 @@ class LeaderFailuresTest {
         assertThat(routers.order("bad").terms().limit()).isEqualTo(4_000);
         assertThat(routers.leader().status().term()).isGreaterThan(term);
         assertThat(routers.count(RouterEvent.LEADER_FAILED)).isBetween(1L, 3L);
+    }
+
+    @Test
+    void anOrderWhoseChildrenTheLedgerKeepsRefusingEndsWithTheReason() {
+        routers.rest("other");
+
+        routers.ask(front -> front.submit(
+                Routers.key("bad"), new Terms(Side.BUY, Outcome.YES, OVERPLANNED, 6_000, TimeInForce.GTC, 0)));
+
+        assertOnlyBadEnds();
+        assertThat(routers.ask(front -> front.health(0)).alerts())
+                .anyMatch(alert -> alert.text().contains("the ledger refused its child"));
     }
 
     private void amendBad(long size, int limit) {

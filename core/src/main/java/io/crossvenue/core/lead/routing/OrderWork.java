@@ -51,6 +51,9 @@ public final class OrderWork {
     /** How many more children that amendment may cause without spending the order's cap. */
     public int amendmentChildren;
 
+    /** How many of its children in a row the ledger has refused. */
+    int intentsRefused;
+
     long unplacedSinceNs = NEVER;
     long dueNs = NEVER;
     Time.Alarm alarm = Time.Alarm.NONE;

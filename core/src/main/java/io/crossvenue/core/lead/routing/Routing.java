@@ -37,6 +37,9 @@ public final class Routing implements Decisions.Decider {
     /** How soon an order is looked at again if the desk is behind, or its child would have had no time. */
     private static final long RETRY_NS = 100 * Time.MILLIS;
 
+    /** A refusal may pass with the moment, as when a fee changes between a plan and its entry. */
+    private static final int REFUSED_INTENTS_MAX = 4;
+
     public final MarketSurvey survey;
     public final ChildRecalls recalls;
     public final Moves moves;
@@ -322,10 +325,14 @@ public final class Routing implements Decisions.Decider {
             return planner.plan(order, scheduler.taker(order, work, size));
         } catch (RuntimeException failure) {
             listener.planFailed(order, failure);
-            proposals.stopFailed(order, "it is cancelled");
-            scheduler.later(order, work, 0); // That decision cancels its children.
+            stopFailed(order, work, "it is cancelled");
             return List.of();
         }
+    }
+
+    private void stopFailed(Order order, OrderWork work, String outcome) {
+        proposals.stopFailed(order, outcome);
+        scheduler.later(order, work, 0); // That decision cancels its children.
     }
 
     /** Turns a cost in the order's outcome into one of YES. Each is equally far from the limit. */
@@ -463,9 +470,13 @@ public final class Routing implements Decisions.Decider {
                             paidForSpeedMicros)));
         } catch (Refusal bug) {
             events.accept(RoutingEvent.INTENT_REFUSED);
+            if (++work.intentsRefused == REFUSED_INTENTS_MAX) {
+                stopFailed(order, work, "it is cancelled; the ledger refused its child because " + bug.detail());
+            }
             scheduler.later(order, work, Gateway.STUCK_NS);
             return null;
         }
+        work.intentsRefused = 0;
         Order routed = proposals.order(order.number());
         Child child = routed.children().get(routed.children().size() - 1);
         gateway.proposed(routed, child, end);
