@@ -1,13 +1,17 @@
 package io.crossvenue.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
+import io.crossvenue.replication.placement.PlacementPlanner;
 import io.crossvenue.virtual.Storage;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Router 2 of three is away, and router 1 reboots. The referee objects to any entry that is lost. */
 class RebootTest {
@@ -147,6 +151,24 @@ class RebootTest {
 
         assertThat(cluster.commitsAnything()).isEqualTo(!restored);
         assertThat(cluster.ledger(0).replica.lossWarnings()).isEqualTo(warnings);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "ShardReplica.depositWitness leaves no witness while a move is asked for",
+            withExceptions = MultipleFailuresError.class)
+    void aMoveThatOnlyWaitsDoesNotKeepItFromVotingAgain() {
+        cluster = new Cluster(1, 4, 1, 3, Cluster.SMALL).startAll().commit(50).warm();
+        cluster.host(2).kill();
+        cluster.commit(10).warm();
+        MoveTest.change(cluster, 0, now -> PlacementPlanner.move(now, 0, 0, 3));
+        cluster.warm().commit(10);
+
+        stop(1);
+        reboot(1);
+
+        boolean commits = cluster.warm().commitsAnything();
+        assertSoftly(promise -> promise.assertThat(commits).isTrue());
     }
 
     private void stop(int router) {

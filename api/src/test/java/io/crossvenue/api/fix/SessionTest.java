@@ -2,6 +2,7 @@ package io.crossvenue.api.fix;
 
 import static io.crossvenue.api.fix.Bench.BUY_100;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.api.CutOff;
 import io.crossvenue.config.Keys;
@@ -23,6 +24,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 class SessionTest {
     private static final String LOGON = "98=0|108=30|554=alice-key-for-tests";
@@ -143,6 +146,22 @@ class SessionTest {
 
         assertThat(alice.heard(35, 58)).containsExactly("35=5 58=" + CutOff.why(List.of(0)));
         assertThat(alice.closed).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a session that is kept is sent no word of the lost shard",
+            withExceptions = MultipleFailuresError.class)
+    void theyAreToldOfItIfNoOtherRouterReachesItEither() {
+        RawTrader alice = bench.logOn("alice");
+        assertThat(alice.take()).isEmpty();
+        bench.cluster.outOfReach = List.of(0);
+        bench.cluster.othersReachShard0 = false;
+
+        bench.pass(40);
+
+        List<String> heard = alice.heard(35, 58);
+        assertSoftly(promise -> promise.assertThat(heard).isNotEmpty());
     }
 
     @Test

@@ -15,6 +15,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /** Faults in one virtual router's archive threads and in its connections to its peers. */
 final class HostFaults {
@@ -26,6 +27,9 @@ final class HostFaults {
 
     /** While this is set, nothing passes on the connections that it opens to its peers. */
     boolean dialsCut;
+
+    /** The handler of each connection that it opens from now on goes through this. */
+    UnaryOperator<Connection.Handler> dialsWith = UnaryOperator.identity();
 
     private final World world;
     private Runnable release;
@@ -58,7 +62,8 @@ final class HostFaults {
             @Override
             public void connect(Loop on, Address address, Connection.Handler handler) {
                 boolean toPeer = address.host().matches("r\\d+");
-                (toPeer ? new SeverableNetwork(real, () -> dialsCut) : real).connect(on, address, handler);
+                (toPeer ? new SeverableNetwork(real, () -> dialsCut) : real)
+                        .connect(on, address, dialsWith.apply(handler));
             }
         };
     }

@@ -25,6 +25,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Two shards, of which a router has only one in reach. */
 class OneShardAwayTest {
@@ -188,8 +190,30 @@ class OneShardAwayTest {
         assertThat(routers.childrenAtVenue()).isOne();
     }
 
-    /** All routers come back, but one of shard 1's only for a moment, so that shard elects no leader. */
-    private OrderRef restOnShard0AndCutThePower() {
+    @Test
+    @ExpectedToFail(
+            value = "no key can be confirmed, and nothing withdraws the children meanwhile",
+            withExceptions = MultipleFailuresError.class)
+    void afterAPowerCutACancelledOrderLeavesItsVenueThoughAnotherShardIsDown() {
+        OrderRef order = restOnShard0AndCutThePower();
+
+        assertStoppedBy(front -> front.cancel(ANN, order));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "replicas that have lost their witnesses wait for every router in use",
+            withExceptions = MultipleFailuresError.class)
+    void afterAPowerCutTheRescueKeyStopsAShardWhoseReplicasAreAllBack() {
+        restOnShard0();
+        routers.nodes.forEach(node -> node.machine.powerOff());
+        routers.nodes.subList(0, 3).forEach(Routers.Node::start);
+        routers.runFor(PATIENCE.toMillis());
+
+        assertStoppedBy(front -> front.change(DeskStop.RESCUER, new DeskChange.SetKill(Kill.DESK, true)));
+    }
+
+    private OrderRef restOnShard0() {
         routers = Routers.spread(1, 2, 6);
         routers.venueContracts = 100;
         routers.restartVenueAs(VenueSettings.Finality.ORDERED);
@@ -197,6 +221,12 @@ class OneShardAwayTest {
         OrderKey key = new OrderKey(ANN.name(), contract, "resting");
         routers.ask(front -> front.submit(key, Routers.RESTING));
         routers.await(() -> routers.liveAtVenue() == 1);
+        return new OrderRef.ByKey(key);
+    }
+
+    /** All routers come back, but one of shard 1's only for a moment, so that shard elects no leader. */
+    private OrderRef restOnShard0AndCutThePower() {
+        OrderRef order = restOnShard0();
 
         routers.nodes.forEach(node -> node.machine.powerOff());
         routers.nodes.forEach(Routers.Node::start);
@@ -207,7 +237,7 @@ class OneShardAwayTest {
         assertThat(routers.nodes.subList(0, 3)).anyMatch(Routers.Node::leads);
         assertThat(routers.nodes.subList(3, 5)).noneMatch(Routers.Node::leads);
         assertThat(routers.liveAtVenue()).isOne();
-        return new OrderRef.ByKey(key);
+        return order;
     }
 
     private <T> void assertStoppedBy(Function<Front, CompletableFuture<T>> call) {

@@ -312,6 +312,12 @@ final class Routers {
         world.runFor(Duration.ofMillis(millis));
     }
 
+    void stallAll(int millis) {
+        nodes.forEach(node -> node.host.pause());
+        runFor(millis);
+        nodes.forEach(node -> node.host.resume());
+    }
+
     /** Until each running router is caught up and voting, and has had time to hear from the venue. */
     void awaitReady() {
         await(() -> running()

@@ -3,6 +3,7 @@ package io.crossvenue.lab.history;
 import static io.crossvenue.lab.history.Routers.key;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Desk;
@@ -25,6 +26,8 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** One wrong clock decides nothing, even on the leader. */
 class WrongClockTest {
@@ -132,6 +135,22 @@ class WrongClockTest {
         routers.runFor(1_000);
 
         assertTheTimeIsTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "MajorityClock.agree takes the slower of two close clocks for the latest time too",
+            withExceptions = MultipleFailuresError.class)
+    void aSlightlySlowClockSendsNoChildOfAnExpiredOrderOnceAnotherRouterIsDown() {
+        routers.follower().host.kill();
+        skew(leader, -99);
+        Terms expired = new Terms(Side.BUY, Outcome.YES, 100_00, 6_000, TimeInForce.GTD, now() - 10_000);
+
+        CompletableFuture<?> answer = leader.send(front -> front.submit(key("a"), expired));
+        routers.await(answer::isDone);
+        routers.runFor(1_000);
+
+        assertSoftly(promise -> promise.assertThat(routers.childrenAtVenue()).isZero());
     }
 
     @Test

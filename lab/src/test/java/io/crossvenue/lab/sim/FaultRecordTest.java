@@ -1,6 +1,7 @@
 package io.crossvenue.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.lab.policy.Policy;
 import io.crossvenue.lab.scenario.Scenario;
@@ -13,6 +14,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Router 0 gets a new machine, and its old one runs for a while. */
 class FaultRecordTest {
@@ -70,6 +73,25 @@ class FaultRecordTest {
 
         faults.writeTo(folder.resolve("after"));
         assertThat(folder.resolve("after")).hasSameTextualContentAs(folder.resolve("before"));
+    }
+
+    /** What the old machine wrote into the cut link reaches the venue when that heals. */
+    @Test
+    @ExpectedToFail(
+            value = "FaultRecord.mayHoldUp looks only at each router's present machine",
+            withExceptions = MultipleFailuresError.class)
+    void aChildCountsAsHeldUpWhileTheOldMachinesLinkToItsVenueIsCut(@TempDir Path folder) throws IOException {
+        watchFor(5_000);
+        SimRouter router = cluster.routers.get(0);
+        cluster.venues.machines().forEach(venue -> world.partition(router.machine(), venue));
+        watchFor(1_000);
+        router.kill();
+        cluster.replaceMachine(router);
+        watchFor(1_000);
+
+        faults.writeTo(folder.resolve("faults"));
+        String record = Files.readString(folder.resolve("faults"));
+        assertSoftly(promise -> promise.assertThat(record).contains(world.wallMicros() + ",\"event\":\"heldUp\""));
     }
 
     private void watchFor(int millis) {
