@@ -12,4 +12,4 @@
 
 **Cost.** More hashes on the trail's own thread. It was not timed.
 
-**Test.** `AuditedRequestTest`.
+**Test.** `AuditedRequestTest`. A model-run tester of the fix found that a bar, an apostrophe or a space in a key still hid it from the scrubber, so `KeyScrubberTest` now tries every character.

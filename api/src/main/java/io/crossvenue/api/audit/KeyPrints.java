@@ -22,7 +22,7 @@ final class KeyPrints {
     private static final int LEAVING_WEIGHT = ("\1" + "\0".repeat(Keys.LENGTH_MIN)).hashCode();
 
     /** One of these follows a value that was cut short, in an error, in JSON, in a URL or in a FIX message. */
-    private static final List<String> VALUE_ENDS = List.of("...", "\"", "'", "&", "|", " ");
+    private static final List<String> VALUE_ENDS = List.of("...", "\"", "'", "&", "\1", " ");
 
     /** The hash codes of the keys' beginnings, which rule out nearly every place in a text. */
     private final BitSet starts = new BitSet();

@@ -9,12 +9,13 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Finds valid keys by their hashes alone, where a text has them as words of their own. It reads the text once. */
 final class KeyWords {
-    private static final String QUOTES = "\"'|";
+    private static final String QUOTES = "\"'\1";
     private static final String SPACES = " \t\r\n";
-    private static final String PUNCTUATION = ",;:/?&=\\";
+    private static final String PUNCTUATION = ",;:/?&=\\|";
 
     /** A chosen key may hold punctuation, so a word is also tried together with those before it, up to this many in all. */
     private static final int JOINED_MAX = 8;
@@ -48,8 +49,9 @@ final class KeyWords {
         for (int at = 0; at <= text.length(); at++) {
             char next = at == text.length() ? '"' : text.charAt(at);
             boolean endsQuote = QUOTES.indexOf(next) >= 0;
-            boolean endsWords = endsQuote || SPACES.indexOf(next) >= 0;
-            if (!endsWords && PUNCTUATION.indexOf(next) < 0) {
+            boolean mayBeInKey = next == '\'' || text.startsWith("\\\"", at - 1);
+            boolean endsWords = (endsQuote && !mayBeInKey) || SPACES.indexOf(next) >= 0;
+            if (!endsWords && !endsQuote && PUNCTUATION.indexOf(next) < 0) {
                 continue;
             }
             if (endsQuote && starts.element() != quoted) {
@@ -74,7 +76,9 @@ final class KeyWords {
     }
 
     private static boolean spellsKey(String word, Desk desk) {
-        return isKey(word, desk) || ((word.contains("%") || word.contains("\\")) && isKey(unescaped(word), desk));
+        return Stream.of(word, unescaped(word), unescaped(word.replace('+', ' ')))
+                .distinct()
+                .anyMatch(spelling -> desk.traderWithKeyHash(Keys.hash(spelling)) != null);
     }
 
     /** Unlike a decoder of URLs or of JSON, it takes a piece of either, however that was cut. */
@@ -84,9 +88,5 @@ final class KeyWords {
                         escape.group(1) == null
                                 ? escape.group(2)
                                 : Character.toString(HexFormat.fromHexDigits(escape.group(1)))));
-    }
-
-    private static boolean isKey(String word, Desk desk) {
-        return desk.traderWithKeyHash(Keys.hash(word)) != null;
     }
 }

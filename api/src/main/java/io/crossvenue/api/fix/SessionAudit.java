@@ -32,7 +32,7 @@ final class SessionAudit {
         if (CHANGES.indexOf(message.type()) >= 0) {
             anyChange = true;
             FixFields kept = message.copy();
-            add("fix-request", kept.length(), (out, scrub) -> out.text("terms", scrub.apply(text(kept))));
+            add("fix-request", kept.length(), (out, scrub) -> out.text("terms", shown(scrub.apply(text(kept)))));
         }
     }
 
@@ -43,8 +43,7 @@ final class SessionAudit {
                     fields.length,
                     (out, scrub) -> out.text(
                             "answer",
-                            scrub.apply("35=" + type + "|"
-                                    + new String(fields, StandardCharsets.UTF_8).replace('\1', '|'))));
+                            shown(scrub.apply("35=" + type + "\1" + new String(fields, StandardCharsets.UTF_8)))));
         }
     }
 
@@ -55,12 +54,17 @@ final class SessionAudit {
                 .add(new AuditEntry(front.clockMicros(), event, front.desk(), keyHash, key, address, bytes, details));
     }
 
+    /** It follows the scrubbing, since a key may hold a bar. */
+    private static String shown(String fields) {
+        return fields.replace('\1', '|');
+    }
+
     private static String text(FixFields message) {
         StringBuilder text = new StringBuilder(message.length());
         for (int position = 0; position < message.size(); position++) {
             int tag = message.tagAt(position);
             if (isFirst(message, position) && !SECRET.contains(tag)) {
-                text.append(tag).append('=').append(message.excerpt(tag)).append('|');
+                text.append(tag).append('=').append(message.excerpt(tag)).append('\1');
             }
         }
         return text.toString();

@@ -9,6 +9,8 @@ import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.desk.Role;
 import io.crossvenue.core.desk.Trader;
 import java.lang.ref.WeakReference;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -51,6 +53,21 @@ class KeyScrubberTest {
         assertThat(keys.scrub("{\"account\":\"" + "%41,".repeat(15_000) + "\",\"size\":5}", DESK))
                 .hasSizeLessThan(10_000)
                 .endsWith("[a key]\",\"size\":5}");
+    }
+
+    @Test
+    void anUnusedKeyIsHiddenWhicheverCharacterItHolds() {
+        for (char odd = ' '; odd <= '~'; odd++) {
+            String key = "q8ZfK2mXw7" + odd + "Lp4vT9cB1n";
+            Desk desk = Desk.of(new DeskChange.PutTraders(
+                    List.of(new Trader("bob", Role.TRADER, List.of(Keys.hash(key)), Limits.UNSET))));
+            String inJson = key.replace("\\", "\\\\").replace("\"", "\\\"");
+
+            assertThat(keys.scrub("{\"account\":\"" + inJson + "\"}", desk)).isEqualTo("{\"account\":\"[a key]\"}");
+            assertThat(keys.scrub("not '" + inJson + "'", desk)).isEqualTo("not '[a key]'");
+            assertThat(keys.scrub("?account=" + URLEncoder.encode(key, StandardCharsets.UTF_8) + "&side=buy", desk))
+                    .isEqualTo("?account=[a key]&side=buy");
+        }
     }
 
     private WeakReference<String> useACopyOf(String key) {
