@@ -1,13 +1,15 @@
 """What the client makes of each run of answers, from three scripted routers."""
 
 import asyncio
+import socket
+from unittest.mock import AsyncMock
 
 import pytest
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
 from crossvenue import CrossvenueError
-from crossvenue.repeats import Repeater
+from crossvenue.repeats import RepeatBudget, Repeater
 from crossvenue.routers import Request, Routers
 
 
@@ -50,3 +52,20 @@ def test_every_attempt_is_the_same_request(perishable: bool, script: str, outcom
     assert asyncio.run(call()) == outcome
     assert not answers
     assert len(heard) == 1
+
+
+@pytest.mark.xfail(reason="moving off a dead router counts as a repeat", raises=AssertionError, strict=True)
+def test_a_call_that_no_router_got_waits_for_no_budget(monkeypatch: pytest.MonkeyPatch) -> None:
+    spend = AsyncMock()
+    monkeypatch.setattr(RepeatBudget, "spend", spend)
+
+    async def call(dead_port: int) -> None:
+        async with RawTestServer(AsyncMock(return_value=web.json_response({}))) as server:
+            routers = Routers([f"http://127.0.0.1:{dead_port}", str(server.make_url("/1"))], "key", None)
+            await Repeater(routers).send(Request("POST", "/v1/orders", decided=routers.decide()), 60)
+            await routers.close()
+
+    with socket.socket() as dead:
+        dead.bind(("127.0.0.1", 0))
+        asyncio.run(call(dead.getsockname()[1]))
+    spend.assert_not_called()

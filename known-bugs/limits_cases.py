@@ -1,0 +1,244 @@
+"""Each case shows an open bug, on a cluster of its own."""
+
+import re
+import socket
+import sys
+import threading
+import time
+
+import trial
+from calls import ask, buy, change, operate, read
+from client import FINAL
+from cluster import Router
+from fix_wire import Engine, Line
+from market import expect
+from outages import Wide, bid, leads
+from procs import wait_for
+from trial import TWO_VENUES, Script, Trial, comes_true, config_of, contract_of_each_shard, main, shut_down
+from web import Json
+
+
+def sized(routers: int, shards: int) -> Json:
+    return TWO_VENUES | {"cluster": {"routers": routers, "shards": shards, "replicas": 3}}
+
+
+def lose_shard(trial: Trial, lost: int) -> list[Router]:
+    """Two routers crash, and with them only that shard's majority. In a control one crashes. Returns the others."""
+    homes = {shard["shard"]: set(shard["routers"]) for shard in operate(trial, "GET", "placement").body["shards"]}
+    pairs = [
+        (a, b)
+        for a in homes[lost]
+        for b in homes[lost]
+        if a < b and not any({a, b} <= routers for shard, routers in homes.items() if shard != lost)
+    ]
+    expect(pairs, f"the shards are on {homes}, so nothing can be staged")
+    pair = min(pairs, key=lambda pair: sum(number in routers for number in pair for routers in homes.values()))
+    for number in pair[: 1 if trial.control else 2]:
+        trial.cluster.routers[number].kill()
+    living = [router for router in trial.cluster.routers if not router.killed]
+    for shard in homes.keys() - (set() if trial.control else {lost}):
+        wait_for(f"a leader of shard {shard}", lambda: any(leads(router, shard) for router in living))
+    return living
+
+
+def cancel_by_id_spares_an_order_of_another_id(trial: Trial) -> str:
+    """A bid is amended under the id 7. A submit under that id is given up with a cancel by id. The control's amendment has another id."""
+    trial.rests(ticket := bid(trial), 100)
+    amended = ask(
+        trial, "PATCH", f"/v1/orders/{ticket.order_id}", {"amendId": "a7" if trial.control else "7", "limit": "0.46"}
+    )
+    expect(amended.status == 202, f"the amendment got {amended}, so nothing can be staged")
+    answer = ask(trial, "DELETE", f"/v1/orders?contract={trial.contract}&clientOrderId=7")
+    time.sleep(2)
+    order = read(trial, ticket)
+    expect(
+        order["status"] == "working",
+        f"no order has the clientOrderId 7, its cancel got {answer.status}, and {order['clientOrderId']} is {order['status']}",
+    )
+    return f"the cancel got {answer.status}, and the bid works on"
+
+
+class LeasedEngine(Engine):
+    """It has a lease of 3 s, and sends five heartbeats a second. From a second after a Logout it tries every router in turn, with no pause."""
+
+    router = 0
+    shut_out_sec = 0.0  # the longest time for which no router took its connection
+
+    def dial(self) -> None:
+        began = time.monotonic()
+        while not self.open and time.monotonic() < began + 20:
+            try:
+                self.line = Line(
+                    socket.create_connection(("127.0.0.1", self.ports[self.router % len(self.ports)]), timeout=1)
+                )
+                self.next_out = self.next_in = 1
+                self.send("A", f"98=0|108=1|141=Y|554={self.key}|20101=3000|")
+                self.open = True
+            except OSError:
+                self.router += 1
+                time.sleep(0.01)
+        self.shut_out_sec = max(self.shut_out_sec, time.monotonic() - began)
+
+    def keep_alive(self, seconds: float) -> None:
+        deadline = time.monotonic() + seconds
+        while time.monotonic() < deadline:
+            self.dial()
+            try:
+                if any(message[35] == "5" for message in self.listen(0.2)):
+                    self.hang_up()
+                    time.sleep(1)
+                elif self.open:
+                    self.send("0")
+            except OSError:
+                self.open = False
+
+
+def lost_shard_costs_no_live_engine_its_lease(trial: Trial) -> str:
+    """Shard 1 loses its majority. Each router has two live engines, each with a lease of 3 s and a bid on shard 0.
+    In the control shard 1 keeps its majority."""
+    trial.contract = contract_of_each_shard(trial)[0]
+    engines = [LeasedEngine(trial.cluster, trader) for trader in trial.traders[: 2 * len(trial.cluster.routers)]]
+    over = threading.Event()
+
+    def live(router: int, engine: LeasedEngine) -> None:
+        engine.router = router
+        engine.keep_alive(8)
+        engine.send("D", buy(trial, "quote", limit="0.30", tif="1"))
+        while not over.is_set():
+            engine.keep_alive(1)
+
+    def resting() -> int:
+        return sum(child.left for child in trial.children()) // 100
+
+    for each in enumerate(engines):
+        threading.Thread(target=live, args=each, daemon=True).start()
+    try:
+        expect(
+            comes_true(lambda: resting() == len(engines), 25), f"only {resting()} bids rest, so nothing can be staged"
+        )
+        lose_shard(trial, 1)
+        time.sleep(6)
+        expect(resting() == len(engines), "a lease lapsed before any Logout, so nothing can be staged")
+        time.sleep(12)
+        figure = (
+            f"{resting()} of {len(engines)} live engines' bids still rest, and no router took a connection for "
+            f"{max(engine.shut_out_sec for engine in engines):.1f} s"
+        )
+        expect(resting() == len(engines), figure)
+        return figure
+    finally:
+        over.set()
+
+
+def lease_of_a_second_logon_holds(trial: Trial) -> str:
+    """An engine resets its session with a second Logon, which asks for a lease of 3 s. It bids, and dies. In the control its first Logon asks too."""
+    engine = LeasedEngine(trial.cluster, trial.traders[0])
+    if trial.control:
+        engine.keep_alive(2)
+    else:
+        engine.log_on()
+        engine.listen(2)
+    engine.next_out, engine.next_in, engine.heard = 1, 1, []
+    engine.send("A", f"98=0|108=1|141=Y|554={engine.key}|20101=3000|")
+    if engine.until("an answer to the Logon", lambda message: message[35] in "A35")[35] != "A":
+        return "the second Logon was refused"
+    engine.send("D", buy(trial, "quote", limit="0.30", tif="1"))
+    engine.report("quote", "0")
+    engine.hang_up()
+    time.sleep(12)
+    left = sum(child.left for child in trial.children())
+    expect(
+        not left,
+        f"a Logon with a lease of 3 s was accepted, and 12 s after the engine died {left} of its bid still rest",
+    )
+    return "the bid went with its lease"
+
+
+def one_traders_leases_leave_room_for_anothers(trial: Trial) -> str:
+    """A hundred traders take their 100 leases each, and an operator kills them all and revokes their keys. Another trader begins a first lease.
+    In the control they take 99 each."""
+
+    def take(trader: str) -> None:
+        for number in range(99 if trial.control else 100):
+            wait_for(
+                "a lease",
+                lambda: (
+                    trial.cluster.routers[0]
+                    .http.call("PUT", f"/v1/leases/C{number}", {"ttlMs": 86_400_000}, trial.cluster.keys[trader])
+                    .status
+                    in (200, 429)
+                ),
+                every=0.2,
+            )
+
+    threads = [threading.Thread(target=take, args=(trader,)) for trader in trial.traders[1:101]]
+    for thread in threads:
+        thread.start()
+    for thread in threads:
+        thread.join()
+    for trader in trial.traders[1:101]:
+        change(trial, "PUT", "kills", {"scope": "trader", "name": trader, "on": True})
+        operate(trial, "DELETE", f"traders/{trader}/keys")
+    time.sleep(3)
+    answer = ask(trial, "PUT", "/v1/leases/quoter", {"ttlMs": 60_000})
+    expect(answer.status == 200, f"a trader's first lease got {answer}")
+    return "the lease began"
+
+
+def swapped_feeds_are_noticed(trial: Trial) -> str:
+    """The cluster's file has alder's and birch's `feed` the wrong way round. Either a buy finds alder's offer, or the operator is told.
+    The control's file is right."""
+    file = config_of(trial.cluster.routers[0])
+    feeds = re.findall(r'feed: "127[^"]+"', file.read_text())
+    expect(len(feeds) == 2, "the file does not have two feeds, so nothing can be staged")
+    file.write_text(re.sub(r'feed: "127[^"]+"', lambda _: feeds.pop(0 if trial.control else -1), file.read_text()))
+    for router in trial.cluster.routers:
+        shut_down(router)
+    trial.cluster.heal()
+    trial.venues["alder"].book(trial.contract, asks=[("0.40", 100)])
+    trial.venues["birch"].book(trial.contract, asks=[("0.58", 100)])
+    time.sleep(4)
+    trial.client.submit(ticket := trial.ticket(trial.terms() | {"workForMs": 3000}), trial.cluster.leader())
+    time.sleep(10)
+    shards = operate(trial, "GET", "health").body["shards"]
+    warned = any(shard["alerts"] or not all(venue["feedLive"] for venue in shard["venues"]) for shard in shards)
+    filled = trial.filled_at(ticket) if ticket.order_id else {}
+    expect(
+        warned or filled == {"alder": 100},
+        f"alder offers 100 at 0.40, a buy up to 0.55 filled {filled}, and health shows nothing wrong",
+    )
+    return f"the buy filled {filled}, and health {'warns' if warned else 'is quiet'}"
+
+
+def two_fine_steps_fill_the_whole_order(trial: Trial) -> str:
+    """Alder trades hundredths and offers 40.37 at 0.40. Birch trades tenths and offers 1,000 at 0.41. The control's alder offers 40.3."""
+    trial.show("alder", asks=[("0.40", 40.3 if trial.control else 40.37)])  # type: ignore[list-item]
+    trial.show("birch", asks=[("0.41", 1000)])
+    change(trial, "PATCH", f"contracts/{trial.contract}/listings/birch", {"sizeStep": 0.1})
+    time.sleep(1)
+    order_id = ask(trial, "POST", "/v1/orders", trial.terms() | {"workForMs": 5000}).body["orderId"]
+    order = wait_for(
+        "the order to end",
+        lambda: (got := ask(trial, "GET", f"/v1/orders/{order_id}").body).get("status") in FINAL and got,
+    )
+    expect(
+        order["filled"] == 100, f"a buy of 100 ended {order['status']} ({order.get('reason')}) with {order['filled']}"
+    )
+    return "it filled 100"
+
+
+CASES: dict[Script, Json] = {
+    cancel_by_id_spares_an_order_of_another_id: TWO_VENUES,
+    lost_shard_costs_no_live_engine_its_lease: sized(5, 2),
+    lease_of_a_second_logon_holds: TWO_VENUES,
+    one_traders_leases_leave_room_for_anothers: TWO_VENUES | {"traders": 101},
+    swapped_feeds_are_noticed: TWO_VENUES,
+    two_fine_steps_fill_the_whole_order: {
+        "venues": TWO_VENUES["venues"]
+        | dict.fromkeys(("alder", "birch"), {"sizeStep": "0.01", "fee": {"roundTo": "0.0001"}})
+    },
+}
+
+if __name__ == "__main__":
+    trial.Cluster = Wide  # type: ignore[misc]
+    sys.exit(main(__doc__, CASES, ("--router-heap", "512m")))
