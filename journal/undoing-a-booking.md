@@ -14,3 +14,5 @@
 **What is not.** Otherwise the rule is fixed, but a replay would split the profit differently until the position is next flat. What is left of a busted purchase comes out at its price, and the sales that had closed the rest now close other size at the present average. If there is none, they open a short at the average price of the last unbroken run of sales. A busted sale brings its contracts back at the cost that it recorded, even if their purchase has been corrected since.
 
 **Older data.** A trade with no record is corrected by the old guess, which is also how 0.5.0's logs replay.
+
+**Cost.** With `PositionsBenchmark 100`, which has 500,000 positions of three trades, the heap grew from 62 to 79 MB and a snapshot from 32 to 48 MB. Each further trade adds about 5 bytes, up to the list's bound. The time of an order was not measured.
