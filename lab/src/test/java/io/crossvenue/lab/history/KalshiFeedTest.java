@@ -26,17 +26,23 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The adapter's feed alone, on a still market whose changes trail the engine. */
 class KalshiFeedTest implements FeedSession.Listener {
+    private static final int MARKETS = 3_000;
+
     private final World world = new World(1);
     private final VenueConfig config = PlainVenues.configOf(
             "alder",
-            1,
+            MARKETS,
             new ObjectMapper().convertValue(Map.of("protocol", "kalshi", "feedLagMs", 120), VenueSettings.class));
     private final Venue venue = new Venue(world.machine("alder").start(), config);
     private final List<Long> caughtUpAtEachChange = new ArrayList<>();
+    private final List<Integer> resolved = new ArrayList<>();
+    private Map<Integer, String> symbols = Map.of(0, "C0");
     private FeedSession feed;
     private long caughtUpMicros;
     private String closedBecause = "";
@@ -74,8 +80,25 @@ class KalshiFeedTest implements FeedSession.Listener {
         assertThat(closedBecause).contains("snapshot");
     }
 
+    @Test
+    void aResultFromJustBeforeItsConnectionIsFoundOnceTheCacheHasIt() {
+        play(new VenueEvent.SetSettings(SettingsChange.ofStatusLag(5_000), null));
+        symbols = Map.of(0, "C2500");
+        open(); // This feed only fills the cache.
+        feed.close();
+        play(new ObjectMapper()
+                .convertValue(Map.of("do", "resolve", "contract", "C2500", "payout", "0"), VenueEvent.class));
+
+        resolved.clear();
+        symbols = IntStream.range(0, MARKETS).boxed().collect(Collectors.toMap(key -> key, key -> "C" + key));
+        open();
+        world.runFor(Duration.ofSeconds(5));
+
+        assertThat(resolved).contains(2_500);
+    }
+
     private void open() {
-        Host host = world.machine("router").start();
+        Host host = world.machine("router of " + symbols.size()).start();
         Loop loop = host.newLoop("feeds");
         VenueAddress address = new VenueAddress(
                 "alder",
@@ -88,7 +111,7 @@ class KalshiFeedTest implements FeedSession.Listener {
         world.runFor(Duration.ofMillis(500));
         beforeSubscribing.run();
         world.runFor(Duration.ofMillis(200));
-        loop.execute(() -> feed.subscribe(Map.of(0, "C0")));
+        loop.execute(() -> feed.subscribe(symbols));
         world.runFor(Duration.ofSeconds(2));
     }
 
@@ -121,7 +144,9 @@ class KalshiFeedTest implements FeedSession.Listener {
     public void terms(int key, ListingTerms terms) {}
 
     @Override
-    public void resolved(int key, int payout) {}
+    public void resolved(int key, int payout) {
+        resolved.add(key);
+    }
 
     @Override
     public void halted(boolean halted) {}

@@ -239,6 +239,11 @@ public final class KalshiFeed implements FeedSession {
         return market;
     }
 
+    /** A read so far may have come from the cache, and lack an event from before this connection. */
+    private void doubtEarlyReads() {
+        inTurn.stream().filter(MarketBook::described).forEach(this::needsReading);
+    }
+
     /** The read that follows at once may be cached, so the market is read again with later polls. */
     private void lifecycleEvent(MarketBook book, JsonNode event) {
         book.news.heard(event, loop.nowNs());
@@ -256,6 +261,7 @@ public final class KalshiFeed implements FeedSession {
         public void opened() {
             stream.subscribe("market_lifecycle_v2", KalshiJson.object());
             router.opened();
+            loop.schedule(USUAL_CACHE_NS, KalshiFeed.this::doubtEarlyReads);
             poll();
             readFees();
         }

@@ -152,9 +152,13 @@ public final class MarketStream implements Subscriber, HttpLink.Peer {
 
     @Override
     public void resolved(int key, int payout) {
-        event(byKey.get(key), "determined")
-                .put("result", MarketReads.result(payout))
-                .put("settlement_value", KalshiJson.priceText(payout));
+        Shown market = byKey.get(key);
+        // Kalshi sends an event when it happens, and not again with a first snapshot.
+        if (market.snapshot == null || market.changes > 1) {
+            event(market, "determined")
+                    .put("result", MarketReads.result(payout))
+                    .put("settlement_value", KalshiJson.priceText(payout));
+        }
     }
 
     @Override
