@@ -9,6 +9,7 @@ import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.core.order.Outcome;
@@ -24,7 +25,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -151,6 +154,29 @@ class FewSessionsTest {
         routers.runFor(10_000);
 
         assertThat(routers.liveAtVenue()).isEqualTo(resting);
+    }
+
+    @Test
+    void shardsThatKeepCancellingLeaveAQuietOneItsTurn() {
+        Routers routers = withSessions(3, 1, 3);
+        Map<Integer, List<OrderKey>> byShard = Stream.of("a", "b", "c")
+                .flatMap(label -> restOnEveryContract(routers, label).stream())
+                .collect(Collectors.groupingBy(key -> OrderIds.shardOfContract(key.contract(), 3)));
+        leaveOneSession(routers);
+        routers.runFor(1_000);
+        int quiet = routers.ask(front -> front.health(2)).venues().get(0).loggedOn() ? 1 : 2;
+        OrderKey bid = byShard.remove(quiet).get(0);
+        routers.offerAt(bid.contract(), "0.01");
+
+        for (int turn = 0; turn < 22; turn++) {
+            for (List<OrderKey> keys : byShard.values()) {
+                OrderRef next = new OrderRef.ByKey(keys.get(turn));
+                routers.ask(front -> front.cancel(Routers.ANN, next));
+            }
+            routers.runFor(3_000);
+        }
+
+        assertThat(order(routers, bid).filled()).isEqualTo(100_00);
     }
 
     @Test

@@ -26,6 +26,7 @@ final class SessionQueue {
     private int lastBorrower = SessionStanding.NOBODY;
     private long lastLoanNs;
     private boolean logonSinceLastLoan = true;
+    private boolean lastLoanWasForNews;
 
     private static final class Place {
         final int shard;
@@ -37,7 +38,7 @@ final class SessionQueue {
 
         Place(int shard, SessionStanding standing, long nowNs) {
             this.shard = shard;
-            sinceNs = nowNs;
+            sinceNs = nowNs - (standing.loggedOn() ? 0 : standing.ageNs());
             this.standing = standing;
             dueNs = nowNs + PATIENCE_NS;
         }
@@ -72,6 +73,7 @@ final class SessionQueue {
         logonSinceLastLoan = false;
         Place place = places.get(shard);
         if (place != null && !sameTurn) {
+            lastLoanWasForNews = onlyListens(place);
             place.dueNs = lastLoanNs + place.patienceNs;
             if (place.standing.refusal() != LogonRefusal.TOO_MANY_SESSIONS) {
                 place.patienceNs = Math.min(2 * place.patienceNs, PATIENCE_MAX_NS);
@@ -121,10 +123,18 @@ final class SessionQueue {
                 .filter(place ->
                         place.standing.waits() && (place.standing.need().compareTo(least) >= 0 || dueForNews(place)))
                 .filter(place -> nowNs - place.dueNs >= 0)
-                .max(Comparator.<Place, Need>comparing(place -> place.standing.need())
-                        .thenComparingLong(place -> nowNs - place.dueNs))
+                .max(Comparator.<Place, Need>comparing(this::rank).thenComparingLong(place -> nowNs - place.dueNs))
                 .map(place -> place.shard)
                 .orElse(SessionStanding.NOBODY);
+    }
+
+    /** Cancels go before news, but not twice in a row, or busy shards would keep the sessions among themselves. */
+    private Need rank(Place place) {
+        return onlyListens(place) && !lastLoanWasForNews && dueForNews(place) ? Need.ANSWER : place.standing.need();
+    }
+
+    private static boolean onlyListens(Place place) {
+        return place.standing.need().compareTo(Need.ANSWER) < 0;
     }
 
     boolean hasIdleSession() {

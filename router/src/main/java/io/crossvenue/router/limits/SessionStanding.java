@@ -5,7 +5,7 @@ import io.crossvenue.router.venues.LogonRefusal;
 /**
  * What one shard tells the others of its session at one venue, while any of them waits for one.
  *
- * @param ageNs how long it has been logged on
+ * @param ageNs how long it has been logged on, or else has had no news
  * @param lendsTo the shard for which it is about to log out, or just has; else {@link #NOBODY}
  */
 public record SessionStanding(Need need, boolean loggedOn, long ageNs, int lendsTo, LogonRefusal refusal) {

@@ -3,11 +3,13 @@ package io.crossvenue.router.limits;
 import static io.crossvenue.router.limits.SessionStanding.NOBODY;
 
 import io.crossvenue.core.Time;
+import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.gateway.Gateway;
+import io.crossvenue.core.history.HistoryState;
+import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.router.limits.SessionStanding.Need;
 import io.crossvenue.router.venues.VenueSession;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 
 /**
  * Lets shards take turns at a venue that has too few sessions. One shard at a time names the next in its {@link SessionQueue},
@@ -20,33 +22,23 @@ public final class SessionTurns {
     private final Time time;
     private final int shard;
     private final Gateway gateway;
-    private final BooleanSupplier awaitsList;
-    private final BooleanSupplier killed;
-    private final BooleanSupplier hasTraded;
+    private final Ledger ledger;
     private final VenueSession session;
     private final SessionQueue queue;
     private int borrower = NOBODY;
     private long namedNs;
     private boolean aboutToLeave;
     private long lastWaitedNs;
+    private long lastLoggedOnNs;
 
-    /** @param killed whether the desk's kill switch or this venue's is on */
-    public SessionTurns(
-            Time time,
-            int shard,
-            Gateway gateway,
-            BooleanSupplier awaitsList,
-            BooleanSupplier killed,
-            BooleanSupplier hasTraded,
-            VenueSession session) {
+    public SessionTurns(Time time, int shard, Gateway gateway, Ledger ledger, VenueSession session) {
         this.time = time;
         this.shard = shard;
         this.gateway = gateway;
-        this.awaitsList = awaitsList;
-        this.killed = killed;
-        this.hasTraded = hasTraded;
+        this.ledger = ledger;
         this.session = session;
         queue = new SessionQueue(time);
+        lastLoggedOnNs = time.nowNs();
         lastWaitedNs = time.nowNs() - SessionQueue.HOLDS_NS;
     }
 
@@ -61,11 +53,13 @@ public final class SessionTurns {
         if (!gateway.loggedOn() && need() != Need.NONE) {
             lastWaitedNs = time.nowNs();
         }
+        lastLoggedOnNs = gateway.loggedOn() ? time.nowNs() : lastLoggedOnNs;
+        long ageNs =
+                gateway.loggedOn() ? gateway.loggedOnForNs() : Math.max(time.nowNs() - lastLoggedOnNs, sinceListedNs());
         boolean ofInterest =
                 borrower != NOBODY || queue.anyWaits() || time.nowNs() - lastWaitedNs < SessionQueue.HOLDS_NS;
         return ofInterest
-                ? Optional.of(new SessionStanding(
-                        need(), gateway.loggedOn(), gateway.loggedOnForNs(), borrower, session.refusal()))
+                ? Optional.of(new SessionStanding(need(), gateway.loggedOn(), ageNs, borrower, session.refusal()))
                 : Optional.empty();
     }
 
@@ -79,6 +73,13 @@ public final class SessionTurns {
         } else if (!theirs.loggedOn()) {
             session.redialSoon();
         }
+    }
+
+    /** The last list is in the log, so this outlasts the changes of leader that a shard with no session goes through. */
+    private long sinceListedNs() {
+        HistoryState.Checkpoint listed =
+                ledger.history().checkpoint(gateway.terms().name());
+        return listed == null ? 0 : (time.wallMicros() - listed.throughMicros()) * 1_000;
     }
 
     private void nameBorrower() {
@@ -120,15 +121,18 @@ public final class SessionTurns {
     }
 
     private Need need() {
-        if (awaitsList.getAsBoolean()) {
+        String venue = gateway.terms().name();
+        if (ledger.history().restart().awaited().contains(venue)) {
             return Need.LIST;
         } else if (gateway.owesAnswer()) {
             return Need.ANSWER;
         }
-        boolean trading = gateway.childrenSent() > 0 && !killed.getAsBoolean();
+        boolean killed =
+                ledger.desk().venueKilled(venue) || ledger.desk().kills().contains(Kill.DESK);
+        boolean trading = gateway.childrenSent() > 0 && !killed;
         if (trading || gateway.mayHaveChildren()) {
             return Need.CHILDREN;
         }
-        return gateway.loggedOn() || !hasTraded.getAsBoolean() ? Need.NONE : Need.NEWS;
+        return gateway.loggedOn() || ledger.positions().contracts().isEmpty() ? Need.NONE : Need.NEWS;
     }
 }

@@ -3,7 +3,6 @@ package io.crossvenue.router.shard.leader;
 import io.crossvenue.core.RoutingEvent;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.Desk;
-import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.gateway.Gateway;
 import io.crossvenue.core.lead.Leader;
@@ -152,15 +151,9 @@ public final class LeaderTerm implements LeaderListener, Time {
                         task -> ifOthersLoggedOn(name, task),
                         text -> alert(name, text));
                 sessions.put(name, session);
-                BooleanSupplier awaitsList =
-                        () -> leader.ahead().history().restart().awaited().contains(name);
-                BooleanSupplier killed = () -> leader.ahead().desk().venueKilled(name)
-                        || leader.ahead().desk().kills().contains(Kill.DESK);
-                BooleanSupplier hasTraded =
-                        () -> !leader.ahead().positions().contracts().isEmpty();
                 limits.add(
                         leader.gateway(name),
-                        new SessionTurns(this, shard, leader.gateway(name), awaitsList, killed, hasTraded, session));
+                        new SessionTurns(this, shard, leader.gateway(name), leader.ahead(), session));
             }
         }
     }
