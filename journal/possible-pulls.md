@@ -10,7 +10,7 @@
 | A venue shows a child live that it had acknowledged before the majority returned. | A pull that was complete left none. An order whose own child was cancelled meanwhile needs this sign from that child's venue. |
 | An operator runs `admin unkill desk`. | Only an operator pulls. |
 
-So a desk with resting children goes on after one list, with no operator. The doubt is in the log (`PossiblePull`), and outlasts a change of leader.
+So a desk with resting children goes on after one list, with no operator. The doubt is in the log (`PossiblePull`), and outlasts a change of leader. Each outage has its own. At first a second outage only extended the first one's doubt, and a model-run tester showed that this froze orders whose children were live.
 
 **Noticing the outage.** A quiet shard logs nothing for ten seconds, so a gap in the log shows nothing. Each replica instead notes that it has started, or has known no leader for 3 s, which covers pauses too (`OutageWatch`). It forgets that once it follows a leader that has committed an entry of its own.
 

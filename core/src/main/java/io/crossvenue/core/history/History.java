@@ -5,6 +5,7 @@ import io.crossvenue.core.history.HistoryState.Checkpoint;
 import io.crossvenue.core.history.HistoryState.Restart;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderKey;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What may be read of a ledger's {@link HistoryIntegrity}. Only commands change it. */
@@ -74,12 +75,17 @@ public interface History {
     /** Whether the order is from before a restart, and may have a past at this venue that the log lacks. */
     boolean awaits(Order order, String venue);
 
-    @Nullable
-    PossiblePull possiblePull();
+    List<PossiblePull> possiblePulls();
+
+    /** When the majority last came back with a pull possible; 0 if none is. */
+    default long pullPossibleAtMicros() {
+        return possiblePulls().isEmpty()
+                ? 0
+                : possiblePulls().get(possiblePulls().size() - 1).atMicros();
+    }
 
     default boolean mayHaveBeenPulled(Order order) {
-        PossiblePull pull = possiblePull();
-        return pull != null && pull.holds(order);
+        return !possiblePulls().isEmpty() && possiblePulls().stream().anyMatch(pull -> pull.holds(order));
     }
 
     /** Whether the order may send nothing yet: the shard is closed, a venue that it could have used is awaited, or it {@link #mayHaveBeenPulled}. */

@@ -14,10 +14,12 @@ import io.crossvenue.core.order.Note;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.core.order.OrderKey;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +32,8 @@ public final class HistoryIntegrity implements History {
 
     /** A cancel that an earlier release sent may still be on its way during the first list. */
     private static final int LISTS_TO_TRUST_CANCELS = 2;
+
+    private static final int POSSIBLE_PULLS_MAX = 8;
 
     private final Owner ledger;
     private final Map<String, Checkpoint> checkpoints = new TreeMap<>();
@@ -48,7 +52,7 @@ public final class HistoryIntegrity implements History {
     private boolean mayBePull;
     private ForgottenOrders forgotten;
     private long unnamedMicros;
-    private @Nullable PossiblePull possiblePull;
+    private List<PossiblePull> possiblePulls;
 
     /** The rest of the ledger. */
     public interface Owner {
@@ -82,7 +86,7 @@ public final class HistoryIntegrity implements History {
         lastLossMicros = state.lastLossMicros();
         forgotten = ForgottenOrders.of(state.forgotten());
         unnamedMicros = state.unnamedMicros();
-        possiblePull = state.possiblePull();
+        possiblePulls = state.possiblePulls();
         state.cancels().forEach(this::remember);
     }
 
@@ -101,7 +105,7 @@ public final class HistoryIntegrity implements History {
                 mayBePull,
                 forgotten,
                 unnamedMicros,
-                possiblePull);
+                possiblePulls);
     }
 
     @Override
@@ -192,8 +196,8 @@ public final class HistoryIntegrity implements History {
     }
 
     @Override
-    public @Nullable PossiblePull possiblePull() {
-        return possiblePull;
+    public List<PossiblePull> possiblePulls() {
+        return possiblePulls;
     }
 
     @Override
@@ -238,10 +242,10 @@ public final class HistoryIntegrity implements History {
 
     /** A shard that was restored alone copies old revisions, and those are no answer to this loss. */
     public void revised(Desk before, Revision revision) {
-        if (possiblePull != null
-                && revision.atMicros() >= possiblePull.atMicros()
-                && revision.change().equals(new DeskChange.SetKill(Kill.DESK, false))) {
-            possiblePull = null;
+        if (revision.change().equals(new DeskChange.SetKill(Kill.DESK, false))) {
+            possiblePulls = possiblePulls.stream()
+                    .filter(pull -> pull.atMicros() > revision.atMicros())
+                    .toList();
         }
         if (loss == null) {
             return;
@@ -263,20 +267,33 @@ public final class HistoryIntegrity implements History {
         }
     }
 
-    /** A doubt that no venue has lessened keeps its time, so that a newer child cannot rule out the earlier pull. */
-    public boolean majorityReturned(long atMicros) {
-        long sinceMicros =
-                possiblePull != null && possiblePull.unpulled().isEmpty() ? possiblePull.atMicros() : atMicros;
-        return doubt(new PossiblePull(sinceMicros, ledger.lastNumber(), List.of()));
+    /** Each outage has a doubt of its own, since a child from between two can rule out only the later pull. */
+    public boolean majorityReturned(Predicate<PossiblePull> holdsAnOrder, long atMicros) {
+        List<PossiblePull> next =
+                new ArrayList<>(possiblePulls.stream().filter(holdsAnOrder).toList());
+        if (next.size() == POSSIBLE_PULLS_MAX) {
+            PossiblePull oldest = next.remove(0);
+            next.set(0, oldest.through(next.get(0)));
+        }
+        next.add(new PossiblePull(atMicros, ledger.lastNumber(), List.of()));
+        return doubt(List.copyOf(next));
     }
 
-    /** At one venue, or at all if that is null. */
-    public boolean pullRuledOut(@Nullable String venue) {
-        return possiblePull != null && doubt(venue == null ? null : possiblePull.ruledOutAt(venue));
+    public boolean childOutlasted(String venue, long acknowledgedAtMicros) {
+        return doubt(possiblePulls.stream()
+                .map(pull -> pull.isRuledOutBy(venue, acknowledgedAtMicros) ? pull.ruledOutAt(venue) : pull)
+                .toList());
     }
 
-    private boolean doubt(@Nullable PossiblePull next) {
-        possiblePull = next;
+    public boolean noRouterPulled() {
+        return doubt(List.of());
+    }
+
+    private boolean doubt(List<PossiblePull> next) {
+        if (next.equals(possiblePulls)) {
+            return false;
+        }
+        possiblePulls = next;
         ledger.rulesChanged();
         return true;
     }

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param mayBePull the only sign of {@code loss} is a cancel that the log lacks
  * @param forgotten see {@link ForgottenOrders}
  * @param unnamedMicros an order that was lost before this time may be missing from {@code forgotten}
- * @param possiblePull null unless orders wait for one to be ruled out
+ * @param possiblePulls those that orders may wait for, oldest first
  */
 public record HistoryState(
         long beganMicros,
@@ -39,12 +39,13 @@ public record HistoryState(
         boolean mayBePull,
         List<Long> forgotten,
         long unnamedMicros,
-        @Nullable PossiblePull possiblePull) {
-    public static final HistoryState NONE =
-            new HistoryState(0, 0, List.of(), Restart.NONE, 0, 0, null, List.of(), 0, 0, false, List.of(), 0, null);
+        List<PossiblePull> possiblePulls) {
+    public static final HistoryState NONE = new HistoryState(
+            0, 0, List.of(), Restart.NONE, 0, 0, null, List.of(), 0, 0, false, List.of(), 0, List.of());
 
     public HistoryState {
         forgotten = Objects.requireNonNullElse(forgotten, List.of());
+        possiblePulls = Objects.requireNonNullElse(possiblePulls, List.of());
     }
 
     /** The log accounts for every child that reached the venue by this time on its clock, after so many lists. */

@@ -21,15 +21,21 @@ public record PossiblePull(long atMicros, long ordersThrough, List<String> unpul
                 && (unpulled.isEmpty() || order.children().stream().anyMatch(this::mayHaveBeenPulled));
     }
 
-    /** Whether this child, if it is live now, tells something new. One that came late was there for no pull to find. */
-    public boolean isRuledOutBy(Child child) {
-        return child.acknowledgedAtMicros() != 0
-                && child.acknowledgedAtMicros() < atMicros
-                && !unpulled.contains(child.venue());
+    /** Whether a live child that was acknowledged then tells something new. One that came late was there for no pull to find. */
+    boolean isRuledOutBy(String venue, long acknowledgedAtMicros) {
+        return acknowledgedAtMicros != 0 && acknowledgedAtMicros < atMicros && !unpulled.contains(venue);
     }
 
     PossiblePull ruledOutAt(String venue) {
         return new PossiblePull(atMicros, ordersThrough, GrowingList.plus(unpulled, venue));
+    }
+
+    /** One doubt for both, which only what rules out this earlier one can end. */
+    PossiblePull through(PossiblePull later) {
+        return new PossiblePull(
+                atMicros,
+                later.ordersThrough,
+                unpulled.stream().filter(later.unpulled::contains).toList());
     }
 
     private boolean mayHaveBeenPulled(Child child) {

@@ -2,7 +2,6 @@ package io.crossvenue.core.lead;
 
 import io.crossvenue.core.Time;
 import io.crossvenue.core.history.History;
-import io.crossvenue.core.history.PossiblePull;
 import io.crossvenue.core.lead.jobs.Proposals;
 import io.crossvenue.core.ledger.HistoryCommand;
 import io.crossvenue.core.ledger.Ledger;
@@ -91,9 +90,8 @@ final class CancelLog {
 
     /** The child was live at its venue after the majority had returned, so no pull has cleared that venue. */
     void outlastedOutage(Child child) {
-        PossiblePull pull = proposals.ledger().history().possiblePull();
-        if (pull != null && pull.isRuledOutBy(child)) {
-            proposals.propose(new HistoryCommand.PullRuledOut(child.venue()));
+        if (!proposals.ledger().history().possiblePulls().isEmpty()) {
+            proposals.propose(new HistoryCommand.ChildOutlasted(child.venue(), child.acknowledgedAtMicros()));
         }
     }
 

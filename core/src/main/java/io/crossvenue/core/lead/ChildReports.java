@@ -7,7 +7,6 @@ import io.crossvenue.core.desk.DeskChanges;
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.gateway.Gateway;
 import io.crossvenue.core.history.HistoryState;
-import io.crossvenue.core.history.PossiblePull;
 import io.crossvenue.core.lead.jobs.Decisions;
 import io.crossvenue.core.lead.jobs.LeaderFailures;
 import io.crossvenue.core.lead.jobs.LeaderListener;
@@ -154,12 +153,12 @@ final class ChildReports implements Gateway.Listener {
 
     /** A report that nobody asked for has the time of its event, and a child that was cancelled then was live. */
     private boolean showsLiveSinceOutage(String venue, VenueReport.Found report) {
-        PossiblePull pull = proposals.ledger().history().possiblePull();
-        return pull != null
+        long backMicros = proposals.ledger().history().pullPossibleAtMicros();
+        return backMicros != 0
                 && report.queryId() == 0
                 && report.cancelledOnRequest()
                 && liquidity.gateway(venue).firstArrivalMicros() - report.asOfMicros()
-                        <= proposals.atMicros() - pull.atMicros();
+                        <= proposals.atMicros() - backMicros;
     }
 
     @Override

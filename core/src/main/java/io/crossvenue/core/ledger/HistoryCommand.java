@@ -114,15 +114,25 @@ public sealed interface HistoryCommand extends Command {
     record MajorityReturned() implements HistoryCommand {
         @Override
         public boolean applyTo(Ledger ledger, long atMicros) {
-            return ledger.orders().openCount() > 0 && ledger.integrity().majorityReturned(atMicros);
+            return ledger.orders().openCount() > 0
+                    && ledger.integrity()
+                            .majorityReturned(pull -> ledger.orders().open().anyMatch(pull::holds), atMicros);
         }
     }
 
-    /** A child has outlasted the outage at this venue. With no venue, every router has said that it made no pull. */
-    record PullRuledOut(@Nullable String venue) implements HistoryCommand {
+    /** A child that the venue acknowledged at this time was live after the last outage. */
+    record ChildOutlasted(String venue, long acknowledgedAtMicros) implements HistoryCommand {
         @Override
         public boolean applyTo(Ledger ledger, long atMicros) {
-            return ledger.integrity().pullRuledOut(venue);
+            return ledger.integrity().childOutlasted(venue, acknowledgedAtMicros);
+        }
+    }
+
+    /** Every router has said that it made no pull. */
+    record NoRouterPulled() implements HistoryCommand {
+        @Override
+        public boolean applyTo(Ledger ledger, long atMicros) {
+            return ledger.integrity().noRouterPulled();
         }
     }
 

@@ -230,13 +230,13 @@ class CancelLogTest {
         shard.amend(order, new Amendment("r1", 0, 5_000));
         shard.waitMillis(1_000);
         shard.leader.propose(new HistoryCommand.MajorityReturned());
-        shard.leader.propose(new HistoryCommand.PullRuledOut("B"));
+        shard.leader.propose(new HistoryCommand.ChildOutlasted("B", 1));
 
         shard.a.answers(CANCELLED, 0);
         shard.waitMillis(2_000);
         assertThat(shard.order(order).children()).hasSize(1);
 
-        shard.leader.propose(new HistoryCommand.PullRuledOut("A"));
+        shard.leader.propose(new HistoryCommand.ChildOutlasted("A", 1));
         shard.waitMillis(100);
         assertThat(shard.order(order).children()).hasSize(2);
     }

@@ -104,6 +104,25 @@ class PullOutlivesItsRouterTest {
     }
 
     @Test
+    void aChildFromBetweenTwoOutagesRulesOutOnlyTheSecondPull() {
+        place(State.NO_CHILD);
+        outage(Loss.CRASH, false);
+        routers.rest("between");
+        Routers.Node second = routers.follower();
+        second.host.kill();
+        routers.runFor(5_000);
+        second.start();
+        routers.runFor(5_000);
+
+        routers.ask(front ->
+                front.amend(Routers.ANN, new OrderRef.ByKey(Routers.key("between")), new Amendment("r1", 0, 6_000)));
+        routers.runFor(1_000);
+
+        assertThat(routers.order("between").filled()).isEqualTo(100_00);
+        assertThat(routers.order("o").hold()).isEqualTo(Hold.POSSIBLE_PULL);
+    }
+
+    @Test
     void theLossOfAMinorityHoldsNothing() {
         third.host.kill();
         third.start();

@@ -30,7 +30,7 @@ final class PullCheck {
 
     /** Call it when the ledger may have a new doubt, or an earlier leader's. */
     void watch() {
-        if (!looking && history().possiblePull() != null) {
+        if (!looking && !history().possiblePulls().isEmpty()) {
             look();
             term.after(ALERT_AFTER_NS, this::alertIfOrdersWait);
         }
@@ -38,9 +38,9 @@ final class PullCheck {
 
     private void look() {
         if (contact.rulesOutAPull()) {
-            term.leader.propose(new HistoryCommand.PullRuledOut(null));
+            term.leader.propose(new HistoryCommand.NoRouterPulled());
         }
-        looking = history().possiblePull() != null;
+        looking = !history().possiblePulls().isEmpty();
         if (looking) {
             term.after(LOOK_NS, this::look);
         }

@@ -5,7 +5,6 @@ import io.crossvenue.core.gateway.Gateway;
 import io.crossvenue.core.gateway.MassStatus;
 import io.crossvenue.core.history.History;
 import io.crossvenue.core.history.HistoryState;
-import io.crossvenue.core.history.PossiblePull;
 import io.crossvenue.core.ledger.HistoryCommand;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.ledger.ShardCommand;
@@ -73,8 +72,8 @@ final class VenueAudit implements MassStatus.Reader {
 
     private long forgottenListed;
     private long skippedToMicros;
-    /** The one that was in force when this list began. */
-    private @Nullable PossiblePull pullAtBeginning;
+    /** As it was when this list began. */
+    private long pullPossibleAtMicros;
 
     /** What the archive says of a child whose order is not in the ledger. */
     private enum Finding {
@@ -106,7 +105,7 @@ final class VenueAudit implements MassStatus.Reader {
 
     /** A new leader that has no loss warning first gets trading going again. */
     void start() {
-        if (urgent() || history().possiblePull() != null) {
+        if (urgent() || !history().possiblePulls().isEmpty()) {
             read();
         } else {
             startAfter(SOON_NS);
@@ -136,7 +135,7 @@ final class VenueAudit implements MassStatus.Reader {
                 ? checkpoint.throughMicros()
                 : venueMicros - (term.wallMicros() - history().beganMicros()) - History.LIST_MARGIN_MICROS;
         forgottenListed = 0;
-        pullAtBeginning = history().possiblePull();
+        pullPossibleAtMicros = history().pullPossibleAtMicros();
         fromMicros = Math.max(Math.max(since, skippedToMicros), venueMicros - keptMicros);
         return fromMicros;
     }
@@ -200,8 +199,7 @@ final class VenueAudit implements MassStatus.Reader {
     }
 
     private boolean followsOutage() {
-        PossiblePull pull = history().possiblePull();
-        return pull != null && pullAtBeginning != null && pull.atMicros() == pullAtBeginning.atMicros();
+        return pullPossibleAtMicros != 0 && pullPossibleAtMicros == history().pullPossibleAtMicros();
     }
 
     /** Such a venue can never show that nothing was lost, so each start with no witness waits for its waiver. */
