@@ -24,7 +24,7 @@ class SharedLimitTest {
     private final TestShard shard = new TestShard(venue("A", 60), Outcome.YES);
 
     @ParameterizedTest
-    @ValueSource(ints = {3_000, 400})
+    @ValueSource(ints = {3_000, 400, 200})
     void allWaitForTheCheapVenueWhileTheOtherShardsPassTheirPartsOn(int limitOfB) {
         burst(limitOfB, 0.97 * 45);
 
