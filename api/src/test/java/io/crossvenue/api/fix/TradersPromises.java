@@ -8,13 +8,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.ToLongBiFunction;
 
 /** What answers promise across all of a trader's engines and shards, as long as the engines' clocks run steadily. */
 final class TradersPromises {
     /** Requests on different connections that are closer than this count as simultaneous. */
     private static final long TOGETHER_MICROS = 60_000;
 
-    /** A mass cancel may end an order that followed it by this much, counted from the earliest that it can have been sent. */
+    /** A mass cancel may end an order that followed it by this much. */
     private static final long REACH_MICROS = 150_000 + TOGETHER_MICROS;
 
     final List<Request> orders = new ArrayList<>();
@@ -67,16 +68,27 @@ final class TradersPromises {
     List<String> broken() {
         mustStayOut.forEach(
                 (order, why) -> entered(order).ifPresent(found -> broken.add(order + " entered after " + why)));
+        broken.addAll(endedByEarlierCancels((order, found) -> found.decidedAtMicros()));
+        return broken;
+    }
+
+    /** Stricter than {@link #broken}, which believes the router about the earliest that an order can have been sent. */
+    List<String> endedByTrulyEarlierCancels() {
+        return endedByEarlierCancels((order, found) -> order.sentMicros);
+    }
+
+    private List<String> endedByEarlierCancels(ToLongBiFunction<Request, Order> sentMicros) {
+        List<String> ended = new ArrayList<>();
         for (Request order : orders) {
             entered(order)
                     .filter(found -> found.stop() == Stop.TRADER
                             && found.timeline().cancelId().isEmpty())
                     .filter(found -> massCancels.stream()
                             .noneMatch(cancel -> cancel.sentMicros <= found.updatedAtMicros()
-                                    && cancel.sentMicros + REACH_MICROS >= found.decidedAtMicros()))
-                    .ifPresent(found -> broken.add("an earlier mass cancel ended " + order));
+                                    && cancel.sentMicros + REACH_MICROS >= sentMicros.applyAsLong(order, found)))
+                    .ifPresent(found -> ended.add("an earlier mass cancel ended " + order));
         }
-        return broken;
+        return ended;
     }
 
     private Optional<Order> entered(Request order) {

@@ -145,6 +145,8 @@ class RandomBooksTest {
 
     private void comparePositions() {
         if (retired && books.lastPosition().recent().count() == 0) {
+            assertThat(Books.VENUES)
+                    .allMatch(venue -> plain.get(venue).unpaidAt(books.cut()).size() == 0);
             paidForGood.add(ALL);
             books.lastPosition().parts().forEach(part -> paidForGood.add(part.venue()));
         }
