@@ -3,6 +3,7 @@ package io.crossvenue.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.crossvenue.client.ApiClient;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,7 +17,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.MultipleFailuresError;
 
@@ -135,6 +138,105 @@ class BookingLostFillsTest {
 
         assertThat(book("alder", KNOWN + LOST).out()).contains("has been undone");
         assertThat(booked()).hasSize(3).containsAll(RIGHT);
+    }
+
+    /** The lost fills are purchases of 2 and 3. */
+    @ParameterizedTest
+    @CsvSource({"1, 6, 2", "1, 9, 2", "-5, 0, 2", "6, 6, 0", "3, 6, 0", "7, 6, 0", "1, -4, 0"})
+    void aPositionMovesOnlyTowardsTheStatedOneAndNeverPastIt(int held, int stated, int bookings) throws IOException {
+        bookWithPositions(held, stated);
+
+        assertThat(booked()).hasSize(bookings);
+    }
+
+    @Test
+    void aPositionThatHasBeenPaidOutStopsNoBooking() throws IOException {
+        router.contracts = "{'name':'RAIN','results':[{'venue':'alder'}]}";
+
+        bookWithPositions(0, 0);
+
+        assertThat(booked()).isEqualTo(RIGHT);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "restore-1, RAIN, alder, 5, 2030-01-31, 0",
+        "missing-1, RAIN, alder, 5, 2030-01-31, 0",
+        "a-part, RAIN, alder, 2, 2030-02-01, 0",
+        "opening, RAIN, alder, 5, 2030-01-30, 2",
+        "restore-1, SNOW, alder, 5, 2030-01-31, 2",
+        "restore-1, RAIN, birch, 5, 2030-01-31, 2"
+    })
+    void fillsThatMayHaveBeenRepairedByHandAreNotBooked(
+            String id, String contract, String venue, int size, String day, int bookings) throws IOException {
+        adjust(id, size).put("contract", contract).put("venue", venue).put("at", day + "T12:00:00Z");
+
+        book("alder", KNOWN + LOST);
+
+        assertThat(booked()).hasSize(1 + bookings);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"first~undo", "other-half"})
+    void anUndoneAdjustmentOrATransferIsNoRepair(String second) throws IOException {
+        adjust("first", 2);
+        assertThat(book("alder", KNOWN + LOST).out()).contains("adjustment first may stand for it");
+        adjust(second, -2);
+
+        book("alder", KNOWN + LOST);
+
+        assertThat(booked()).containsAll(RIGHT);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"10, 16, 2", "10, 17, 0", "2, 16, 0"})
+    void aStatedPositionCanShowThatAnAdjustmentWasNoRepair(int size, int stated, int bookings) throws IOException {
+        adjust("other", size);
+
+        bookWithPositions(11, stated);
+
+        assertThat(booked()).hasSize(1 + bookings);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"yes", "no"})
+    void aFillStaysBookedOnceItsListingHasGone(String outcome) throws IOException {
+        String listed = "{'name':'%s','listings':[{'venue':'%s','symbol':'RAIN','outcome':'" + outcome + "'}]}";
+        router.contracts = listed.formatted("RAIN", "alder");
+        book("alder", KNOWN + LOST);
+
+        for (String now : List.of("", listed.formatted("RAIN", "birch"), listed.formatted("LATER", "alder"))) {
+            router.contracts = now;
+            assertThat(book("alder", KNOWN + LOST).exit()).as(now).isZero();
+            for (Fault fault : List.of(Fault.OTHER_SIDE, Fault.SIZES_IN_HUNDREDTHS, Fault.PASTED_TWICE)) {
+                assertThat(book("alder", KNOWN + fault.spoil.apply(LOST)).out()).contains("2 differ");
+            }
+        }
+        assertThat(booked()).hasSize(2);
+    }
+
+    private ObjectNode adjust(String id, int size) {
+        ObjectNode row = ApiClient.JSON
+                .createObjectNode()
+                .put("id", id)
+                .put("contract", "RAIN")
+                .put("venue", "alder")
+                .put("size", size)
+                .put("price", "0.40")
+                .put("fee", "0.00")
+                .put("at", "2030-01-31T12:00:00Z");
+        router.adjustments.add(row);
+        return row;
+    }
+
+    private void bookWithPositions(int held, int stated) throws IOException {
+        router.positions = "{'contract':'RAIN','size':%d,'byVenue':{'alder':%d}}".formatted(held, held);
+        String record = "event,t,id,execId,contract,side,price,size,fee\n"
+                + (KNOWN + LOST).replaceAll("(?m)^", "fill,")
+                + "position,,,,RAIN,,," + stated + ",\n";
+        assertThat(router.reconcile(SPAN + " --book ann", Files.writeString(folder.resolve("alder.csv"), record))
+                        .exit())
+                .isOne();
     }
 
     private CommandRun book(String venue, String rows) throws IOException {

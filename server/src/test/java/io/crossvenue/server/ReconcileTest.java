@@ -197,10 +197,25 @@ class ReconcileTest {
     @ParameterizedTest
     @CsvSource({"130, 0", "30, 1"})
     void aStatedPositionMustCoverSizeThatAnUpgradeCarriedOver(int stated, int exit) throws IOException {
-        router.positions = "{'contract':'RAIN','carried':100,'byVenue':{'alder':30}}";
+        router.positions = "{'contract':'RAIN','size':130,'carried':100,'byVenue':{'alder':30}}";
         String position = "{\"event\":\"position\",\"contract\":\"RAIN\",\"size\":" + stated + "}";
 
         assertThat(reconcile(RECORD + position, "--to 2030-02-01").exit()).isEqualTo(exit);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 100, -100, 0", "0, 100, 0, 1", "100, 0, 0, 0", "100, 100, 0, 1"})
+    void carriedSizeThatNetsToNothingOrIsPaidOutIsATotalOfZero(int carried, int alder, int birch, int exit)
+            throws IOException {
+        router.positions = "{'contract':'RAIN','size':0,'carried':" + carried + ",'byVenue':{}}";
+        String position = "{\"event\":\"position\",\"contract\":\"RAIN\",\"size\":%d}";
+
+        CommandRun run = router.reconcile(
+                "--to 2030-02-01",
+                Files.writeString(folder.resolve("alder.jsonl"), RECORD + position.formatted(alder)),
+                Files.writeString(folder.resolve("birch.jsonl"), position.formatted(birch)));
+
+        assertThat(run.exit()).as(run.toString()).isEqualTo(exit);
     }
 
     @Test

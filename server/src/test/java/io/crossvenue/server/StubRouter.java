@@ -28,6 +28,7 @@ final class StubRouter implements AutoCloseable {
     volatile String keptSince = "";
     volatile String alerts = "";
     volatile String positions = "";
+    volatile String contracts = "{'name':'RAIN'},{'name':'SNOW'}";
 
     private final HttpServer server;
 
@@ -57,7 +58,7 @@ final class StubRouter implements AutoCloseable {
         switch (path) {
             case "/v1/status" -> json(call, 200, "{'time':'2030-02-02T00:00:00Z','serving':true}");
             case "/v1/venues" -> json(call, 200, "{'venues':[{'name':'alder'},{'name':'birch'}]}");
-            case "/v1/contracts" -> json(call, 200, "{'contracts':[{'name':'RAIN'},{'name':'SNOW'}]}");
+            case "/v1/contracts" -> json(call, 200, "{'contracts':[" + contracts + "]}");
             case "/v1/admin/health" -> json(call, 200, "{'shards':[{'alerts':[" + alerts + "]}]}");
             case "/v1/admin/positions" -> json(call, 200, "{'positions':[" + positions + "]}");
             case "/v1/admin/fills" -> export(call);

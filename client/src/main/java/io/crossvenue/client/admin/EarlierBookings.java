@@ -1,22 +1,36 @@
 package io.crossvenue.client.admin;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.crossvenue.api.json.Words;
 import io.crossvenue.client.ApiClient;
+import io.crossvenue.core.money.Sizes;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The adjustments that stand for lost fills. Each one's id follows from its fill, and its note names the child. */
+/**
+ * The adjustments that may stand for lost fills. One that surely does has an id that follows from its fill, and a note that
+ * names the child.
+ */
 final class EarlierBookings {
     private static final String PREFIX = "missing-";
+    private static final Pattern OF_A_FILL = Pattern.compile(PREFIX + "[0-9a-f-]{36}");
+    private static final String UNDO = "~undo";
 
     private final Map<String, JsonNode> byId = new HashMap<>();
     private final Map<String, List<String>> idsByChild = new HashMap<>();
+    private final Map<List<String>, List<JsonNode>> byHand = new HashMap<>();
+    private final Set<String> undos = new HashSet<>();
 
     EarlierBookings(ApiClient api) throws IOException, InterruptedException {
         for (String cursor = ""; cursor != null; ) {
@@ -41,7 +55,37 @@ final class EarlierBookings {
     }
 
     boolean undone(RecordedFill fill) {
-        return byId.containsKey(idOf(fill) + "~undo");
+        return undos.contains(idOf(fill) + UNDO);
+    }
+
+    /** Those with ids of an operator's own that could repair a fill of this time. A transfer's halves cancel out. */
+    Stream<JsonNode> byHandSince(List<String> position, long venuesMicros) {
+        return byHand.getOrDefault(position, List.of()).stream()
+                .filter(each -> !undos.contains(each.path("id").asText() + UNDO))
+                .filter(each ->
+                        Words.micros("at", each.path("at").asText()) >= venuesMicros - FillPair.APART_MICROS_MAX)
+                .collect(Collectors.groupingBy(each -> each.path("price")))
+                .values()
+                .stream()
+                .filter(atOnePrice ->
+                        atOnePrice.stream().mapToLong(EarlierBookings::sizeOf).sum() != 0)
+                .flatMap(List::stream);
+    }
+
+    static List<String> positionOf(JsonNode adjustment) {
+        return List.of(
+                adjustment.path("venue").asText(), adjustment.path("contract").asText());
+    }
+
+    static long sizeOf(JsonNode adjustment) {
+        return Sizes.of(adjustment.path("size").decimalValue());
+    }
+
+    /** Whatever their fees. */
+    static boolean sameTrade(JsonNode one, JsonNode other) {
+        return positionOf(one).equals(positionOf(other))
+                && sizeOf(one) == sizeOf(other)
+                && one.path("price").equals(other.path("price"));
     }
 
     List<String> idsOfChild(String childId) {
@@ -50,12 +94,17 @@ final class EarlierBookings {
 
     private void add(JsonNode adjustment) {
         String id = adjustment.path("id").asText();
-        if (id.startsWith(PREFIX)) {
+        if (id.endsWith(UNDO)) {
+            undos.add(id);
+        } else if (OF_A_FILL.matcher(id).matches()) {
             String note = adjustment.path("note").asText();
             byId.put(id, adjustment);
             idsByChild
                     .computeIfAbsent(note.substring(note.lastIndexOf(' ') + 1), child -> new ArrayList<>())
                     .add(id);
+        } else if (!adjustment.path("carried").asBoolean()) {
+            byHand.computeIfAbsent(positionOf(adjustment), position -> new ArrayList<>())
+                    .add(adjustment);
         }
     }
 }

@@ -19,7 +19,7 @@ import java.util.stream.Stream;
  */
 record FillPair(List<RecordedFill> atDesk, List<RecordedFill> atVenue, String venuesTrade) {
     /** Both sides give the venue's time. Further apart than this, a record is in another time zone or of another day. */
-    private static final long APART_MICROS_MAX = Duration.ofMinutes(10).toNanos() / 1_000;
+    static final long APART_MICROS_MAX = Duration.ofMinutes(10).toNanos() / 1_000;
 
     /** The lines must include all of those of their children. */
     static List<FillPair> all(List<RecordedFill> lines) {

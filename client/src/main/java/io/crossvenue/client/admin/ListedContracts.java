@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 /** Finds the desk's contract behind a venue's symbol. */
 final class ListedContracts {
     private final Map<List<String>, Listed> bySymbol = new HashMap<>();
+    private final Map<String, Venues> byName = new HashMap<>();
+
+    private record Venues(List<String> listing, List<String> withResult) {}
 
     /** A contract, and the outcome that the venue's figures are of. */
     record Listed(String contract, Outcome outcome) {
@@ -35,9 +38,24 @@ final class ListedContracts {
         return bySymbol.getOrDefault(List.of(venue, symbol), bySymbol.get(List.of("", symbol)));
     }
 
+    boolean isListed(String venue, String contract) {
+        Venues venues = byName.get(contract);
+        return venues != null && (venues.listing.isEmpty() || venues.listing.contains(venue));
+    }
+
+    boolean hasResult(String venue, String contract) {
+        Venues venues = byName.get(contract);
+        return venues != null && venues.withResult.contains(venue);
+    }
+
     /** A contract with no listings has its own name on every venue. */
     private void add(JsonNode contract) {
         String name = contract.path("name").asText();
+        byName.put(
+                name,
+                new Venues(
+                        contract.path("listings").findValuesAsText("venue"),
+                        contract.path("results").findValuesAsText("venue")));
         if (contract.path("listings").isEmpty()) {
             bySymbol.put(List.of("", name), new Listed(name, Outcome.YES));
         }

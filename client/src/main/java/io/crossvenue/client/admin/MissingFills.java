@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -83,15 +85,20 @@ final class MissingFills implements Reconciliation.Mismatches {
     }
 
     private boolean isBooked(FillPair pair) {
-        JsonNode old = earlier.of(pair.any());
-        JsonNode wanted = old == null ? null : adjustment(pair);
-        return old != null
-                && wanted != null
-                && pair.atVenue().size() == 1
-                && !earlier.undone(pair.any())
-                && old.path("size").decimalValue().compareTo(wanted.path("size").decimalValue()) == 0
-                && Stream.of("contract", "venue", "price", "fee")
-                        .allMatch(key -> old.path(key).equals(wanted.path(key)));
+        RecordedFill fill = pair.any();
+        JsonNode old = earlier.of(fill);
+        if (old == null || pair.atVenue().size() != 1 || earlier.undone(fill)) {
+            return false;
+        }
+        String contract = old.path("contract").asText();
+        // A listing that has gone no longer tells its symbol or its outcome.
+        Stream<@Nullable ObjectNode> readings = contracts.isListed(fill.venue(), contract)
+                ? Stream.ofNullable(adjustment(pair))
+                : Stream.of(Outcome.values())
+                        .map(outcome -> adjustment(pair, new ListedContracts.Listed(contract, outcome)));
+        return readings.anyMatch(wanted -> wanted != null
+                && EarlierBookings.sameTrade(old, wanted)
+                && old.path("fee").equals(wanted.path("fee")));
     }
 
     /** What speaks against booking it, before the cluster is asked. Empty if nothing does. */
@@ -117,8 +124,8 @@ final class MissingFills implements Reconciliation.Mismatches {
         return adjustment(pair) == null ? "the record gives no side, or no symbol that a contract has" : "";
     }
 
-    /** Asks the cluster about each fill's child, and leaves those that it has not surely lost. */
-    void seekProof() throws IOException, InterruptedException {
+    /** Asks the cluster about each fill's child, and leaves those that it has not surely lost, or that positions may count. */
+    void seekProof(StatedPositions stated) throws IOException, InterruptedException {
         if (missing.isEmpty()) {
             return;
         }
@@ -133,9 +140,7 @@ final class MissingFills implements Reconciliation.Mismatches {
             if (!distrusted.containsKey(fill.venue())) {
                 LostChildren.Answer answer = children.about(fill.childId());
                 checkVenue(fill, answer);
-                String contract = Objects.requireNonNull(adjustment(pair))
-                        .path("contract")
-                        .asText();
+                String contract = contractOf(pair);
                 boolean fits = answer.contract().isEmpty() || answer.contract().equals(contract);
                 if (!leave(
                         fill,
@@ -151,15 +156,31 @@ final class MissingFills implements Reconciliation.Mismatches {
                         FillPair::any,
                         Comparator.comparingLong(RecordedFill::atMicros).thenComparingLong(RecordedFill::place)))
                 .forEach(missing::add);
+        leaveThoseCounted(new PositionGaps(
+                earlier,
+                contracts,
+                stated.pairs(
+                        api, contracts, missing.stream().map(this::contractOf).toList())));
+    }
+
+    private void leaveThoseCounted(PositionGaps gaps) {
+        Function<FillPair, Object> groupOf = pair -> gaps.groupOf(wanted(pair));
+        Map<Object, String> obstacles = new HashMap<>();
+        missing.stream()
+                .collect(Collectors.groupingBy(groupOf))
+                .forEach((group, pairs) -> obstacles.put(
+                        group,
+                        gaps.obstacle(
+                                pairs.stream().map(this::wanted).toList(),
+                                pairs.get(0).any().atMicros())));
+        missing.removeIf(pair -> leave(pair.any(), obstacles.getOrDefault(groupOf.apply(pair), "")));
     }
 
     /** In the venues' order of time, on which cost and realized profit depend. */
     void book(String trader) throws IOException, InterruptedException {
         for (FillPair pair : missing) {
             api.callAsOfNow(
-                    "POST",
-                    OperatorCommand.admin("adjustments"),
-                    Objects.requireNonNull(adjustment(pair)).put("trader", trader));
+                    "POST", OperatorCommand.admin("adjustments"), wanted(pair).put("trader", trader));
             booked++;
         }
     }
@@ -202,16 +223,30 @@ final class MissingFills implements Reconciliation.Mismatches {
         return !why.isEmpty();
     }
 
+    private String contractOf(FillPair pair) {
+        return wanted(pair).path("contract").asText();
+    }
+
+    private ObjectNode wanted(FillPair pair) {
+        return Objects.requireNonNull(adjustment(pair));
+    }
+
     /** Null if the fill's side or contract is not known. */
     private @Nullable ObjectNode adjustment(FillPair pair) {
+        String[] trade = pair.venuesTrade().split(" ", 2);
+        ListedContracts.Listed listed =
+                trade.length < 2 ? null : contracts.find(pair.any().venue(), trade[1]);
+        return listed == null ? null : adjustment(pair, listed);
+    }
+
+    private @Nullable ObjectNode adjustment(FillPair pair, ListedContracts.Listed listed) {
         RecordedFill fill = pair.any();
         RecordedFill.Figures figures = fill.figures();
-        String[] trade = pair.venuesTrade().split(" ", 2);
-        ListedContracts.Listed listed = trade.length < 2 ? null : contracts.find(fill.venue(), trade[1]);
-        if (listed == null || figures == null || figures.size() == 0 || !trade[0].matches("buy|sell")) {
+        String side = pair.venuesTrade().split(" ", 2)[0];
+        if (figures == null || figures.size() == 0 || !side.matches("buy|sell")) {
             return null;
         }
-        long size = listed.size(Words.choice("side", trade[0], Side.class).cost(figures.size()));
+        long size = listed.size(Words.choice("side", side, Side.class).cost(figures.size()));
         int price = listed.outcome().price((int) (figures.value() / figures.size()), Outcome.YES);
         return ApiClient.JSON
                 .createObjectNode()

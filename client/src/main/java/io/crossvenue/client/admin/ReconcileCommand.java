@@ -105,6 +105,7 @@ final class ReconcileCommand extends OperatorCommand {
             tell(out -> printFills(out, report));
             try {
                 if (bookTo != null) {
+                    missing.seekProof(stated);
                     book(bookTo, missing, report);
                 }
                 report.set("positions", ApiClient.JSON.valueToTree(stated.compare(api)));
@@ -122,7 +123,6 @@ final class ReconcileCommand extends OperatorCommand {
     }
 
     private void book(String trader, MissingFills missing, ObjectNode report) throws IOException, InterruptedException {
-        missing.seekProof();
         report.set("distrustedRecords", ApiClient.JSON.valueToTree(missing.distrusted()));
         report.set("notBooked", ApiClient.JSON.valueToTree(missing.left()));
         tell(out -> {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.crossvenue.client.ApiClient;
 import io.crossvenue.core.money.Sizes;
 import java.io.IOException;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -19,6 +20,17 @@ final class StatedPositions {
     /** Sizes are of the contract's YES. A symbol that no contract has is given in its place. */
     record Mismatch(String venue, String contract, String atDesk, String atVenue) {}
 
+    /** What both sides hold on these venues together. */
+    record Pair(List<String> venues, String contract, boolean carried, long atDesk, long atVenue) {
+        private Mismatch describe() {
+            return new Mismatch(
+                    String.join(" + ", venues) + (carried ? ", with carried size" : ""),
+                    contract,
+                    Sizes.text(atDesk),
+                    Sizes.text(atVenue));
+        }
+    }
+
     void add(String venue, String symbol, long size) {
         stated.computeIfAbsent(venue, name -> new HashMap<>()).put(symbol, size);
     }
@@ -27,7 +39,19 @@ final class StatedPositions {
         if (stated.isEmpty()) {
             return List.of();
         }
-        ListedContracts contracts = new ListedContracts(api);
+        return pairs(api, new ListedContracts(api), List.of()).stream()
+                .filter(pair -> pair.atDesk != pair.atVenue)
+                .map(Pair::describe)
+                .sorted(Comparator.comparing(Mismatch::venue))
+                .toList();
+    }
+
+    /** Of the contracts that either side holds, and of these others. */
+    List<Pair> pairs(ApiClient api, ListedContracts contracts, List<String> others)
+            throws IOException, InterruptedException {
+        if (stated.isEmpty()) {
+            return List.of();
+        }
         Map<String, JsonNode> held = new HashMap<>();
         for (String cursor = ""; cursor != null; ) {
             JsonNode page = api.get(OperatorCommand.admin("positions") + "?sort=name&cursor=" + cursor);
@@ -35,35 +59,39 @@ final class StatedPositions {
             cursor = page.path("nextCursor").textValue();
         }
         Map<String, Map<String, Long>> theirs = new TreeMap<>();
-        held.keySet().forEach(contract -> theirs.put(contract, new HashMap<>()));
+        Stream.concat(held.keySet().stream(), others.stream())
+                .forEach(contract -> theirs.put(contract, new HashMap<>()));
         stated.forEach((venue, bySymbol) -> bySymbol.forEach((symbol, size) -> {
             ListedContracts.Listed listed = contracts.find(venue, symbol);
             theirs.computeIfAbsent(listed == null ? "symbol " + symbol : listed.contract(), name -> new HashMap<>())
                     .put(venue, listed == null ? size : listed.size(size));
         }));
         return theirs.entrySet().stream()
-                .flatMap(each -> compare(
+                .flatMap(each -> pairsOf(
                         each.getKey(), held.getOrDefault(each.getKey(), ApiClient.JSON.missingNode()), each.getValue()))
-                .filter(pair -> !pair.atDesk.equals(pair.atVenue))
-                .sorted(Comparator.comparing(Mismatch::venue))
                 .toList();
     }
 
-    /** Size that an upgrade carried over has no venue, so a contract with any is compared by its total. */
-    private Stream<Mismatch> compare(String contract, JsonNode ours, Map<String, Long> theirs) {
-        long carried = Sizes.of(ours.path("carried").decimalValue());
-        Stream<List<String>> groups =
-                carried == 0 ? stated.keySet().stream().map(List::of) : Stream.of(List.copyOf(stated.keySet()));
-        return groups.map(venues -> new Mismatch(
-                String.join(" + ", venues) + (carried == 0 ? "" : ", with carried size"),
-                contract,
-                Sizes.text(carried
-                        + venues.stream()
-                                .mapToLong(venue -> Sizes.of(
-                                        ours.path("byVenue").path(venue).decimalValue()))
-                                .sum()),
-                Sizes.text(venues.stream()
-                        .mapToLong(venue -> theirs.getOrDefault(venue, 0L))
-                        .sum())));
+    /**
+     * Size that an upgrade carried over has no venue, so a contract in which any trader has some is compared by its total.
+     * The field {@code carried} is then there, but may net to 0, and still counts what has been paid out.
+     */
+    private Stream<Pair> pairsOf(String contract, JsonNode ours, Map<String, Long> theirs) {
+        boolean carried = ours.has("carried");
+        Map<String, Long> byVenue = new HashMap<>();
+        ours.path("byVenue")
+                .properties()
+                .forEach(part ->
+                        byVenue.put(part.getKey(), Sizes.of(part.getValue().decimalValue())));
+        long onNoVenue = carried ? Sizes.of(ours.path("size").decimalValue()) - sum(byVenue, byVenue.keySet()) : 0;
+        Stream<List<String>> groups = carried
+                ? Stream.of(List.copyOf(stated.keySet()))
+                : stated.keySet().stream().map(List::of);
+        return groups.map(
+                venues -> new Pair(venues, contract, carried, onNoVenue + sum(byVenue, venues), sum(theirs, venues)));
+    }
+
+    private static long sum(Map<String, Long> sizes, Collection<String> venues) {
+        return venues.stream().mapToLong(venue -> sizes.getOrDefault(venue, 0L)).sum();
     }
 }
