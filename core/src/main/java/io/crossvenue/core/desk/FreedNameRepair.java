@@ -125,6 +125,7 @@ final class FreedNameRepair {
         Set<String> named = missed.names(DeskChange.Adjust.class, Adjustment::id);
         boolean allNamed = missed.tellsAll(DeskChange.Adjust::new);
         List<Adjustment> homeless = new ArrayList<>();
+        List<String> uncosted = new ArrayList<>();
         lost.adjustments().all().stream()
                 .filter(each -> each.atMicros() > forkMicros && (!allNamed || named.contains(each.id())))
                 .collect(Collectors.groupingBy(Adjustment::contract, TreeMap::new, Collectors.toList()))
@@ -135,6 +136,7 @@ final class FreedNameRepair {
                     Retired retired = lost.ends().retired(name);
                     if (retired != null && allNamed && !kept.knowsContract(name)) {
                         ended.add(new FreedContract(FreedContract.contractOrName(lost, name), retired, late));
+                        uncosted.add(name);
                     } else {
                         homeless.addAll(late);
                     }
@@ -143,6 +145,10 @@ final class FreedNameRepair {
                 "",
                 homeless.stream().map(ContractRepair::describe),
                 "its contract's name has been freed since the restore");
+        draft.leaveOut(
+                "the earlier costs in ",
+                uncosted.stream(),
+                "the name has been freed since the restore, so a lost adjustment may be back with only its size and cash");
     }
 
     /** Call it last. A shard that copies a large repair finds it abridged, just as history may be. */

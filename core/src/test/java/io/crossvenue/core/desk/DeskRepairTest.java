@@ -23,6 +23,8 @@ import org.opentest4j.MultipleFailuresError;
 class DeskRepairTest {
     private static final Kill ANN = new Kill(Kill.Scope.TRADER, "ann");
     private static final DeskChange RETIRE = new DeskChange.Retire(List.of(new Retired("C0", 0)));
+    private static final Adjustment SALE = new Adjustment("a2", "ann", "C0", "A", -800_00, 4_000, 0, "", "olga", 0);
+    private static final DeskChange UNDO_SALE = new DeskChange.Adjust(List.of(SALE.undo("olga")));
     private static final Limits TIGHT = new Limits(5, 0, 0, 0, 0, 0);
 
     @Test
@@ -241,6 +243,40 @@ class DeskRepairTest {
                 healthy.adopt(first.desk()).ledger.positions().of("ann", "C0").size();
 
         assertSoftly(promise -> promise.assertThat(held).isEqualTo(800_00));
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/w13-repair-and-freed-names.md", withExceptions = MultipleFailuresError.class)
+    void aLostUndoComesBackWithItsCostThoughShard0HasFreedTheName() {
+        ShardBooks healthy = retiredFlat().save("olga", UNDO_SALE);
+        ShardBooks first = freedAndRepaired(healthy);
+
+        assertSoftly(promise -> promise.assertThat(first.books()).isEqualTo(healthy.books()));
+    }
+
+    @Test
+    void aLostUndoKeepsItsSizeAndTheAlertSaysIfItsCostIsGone() {
+        ShardBooks healthy = retiredFlat().save("olga", UNDO_SALE);
+        ShardBooks taken = retiredFlat().repair(healthy.desk());
+        ShardBooks freed = freedAndRepaired(healthy);
+
+        assertThat(taken.books()).isEqualTo(healthy.books());
+        assertThat(taken.notPutBack()).isEmpty();
+        assertThat(freed.ledger.positions().of("ann", "C0").size()).isEqualTo(800_00);
+        assertThat(freed.notPutBack()).contains("the earlier costs in C0");
+    }
+
+    private static ShardBooks retiredFlat() {
+        return new ShardBooks(FIRST.history())
+                .save("olga", adjust("a1", "C0"))
+                .save("olga", new DeskChange.Adjust(List.of(SALE)))
+                .save("olga", RETIRE);
+    }
+
+    private static ShardBooks freedAndRepaired(ShardBooks healthy) {
+        return retiredFlat()
+                .save(Revision.UPKEEP, new DeskChange.FreeNames(List.of("C0")))
+                .repair(healthy.desk());
     }
 
     @Test
