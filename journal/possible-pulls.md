@@ -20,4 +20,4 @@ So a desk with resting children goes on after one list, with no operator. The do
 - *Take any cancel from the outage for unlogged.* That stops the desk and cancels every order whenever one move was under way, which on a busy desk is always.
 - *Refuse new orders too.* A desk that only takes has no child to show, so it would need an operator whenever two routers of three came back.
 
-**What is left.** No kill is saved, so new orders trade until the router returns, and the pull's report says so. A router that returns with an empty disk has forgotten its pull, and counts as having made none.
+**What is left.** No kill is saved, so new orders trade until the router returns, and the pull's report says so. A router that returns with an empty disk has forgotten its pull, and counts as having made none. `aPullOutlivesItsRoutersDisk` shows that, and is marked as expected to fail.

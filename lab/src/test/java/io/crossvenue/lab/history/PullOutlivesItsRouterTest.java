@@ -1,6 +1,7 @@
 package io.crossvenue.lab.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Kill;
@@ -19,6 +20,8 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Only the router that pulls knows of it. The others come back while that one is down. */
 class PullOutlivesItsRouterTest {
@@ -120,6 +123,22 @@ class PullOutlivesItsRouterTest {
 
         assertThat(routers.order("between").filled()).isEqualTo(100_00);
         assertThat(routers.order("o").hold()).isEqualTo(Hold.POSSIBLE_PULL);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a router with an empty disk says that it made no pull",
+            withExceptions = MultipleFailuresError.class)
+    void aPullOutlivesItsRoutersDisk() {
+        place(State.RECALLED);
+        outage(Loss.CRASH, true);
+        assertThat(routers.liveAtVenue()).isZero();
+
+        third.machine.disk().erase();
+        third.start();
+        routers.runFor(10_000);
+
+        assertSoftly(promise -> promise.assertThat(routers.liveAtVenue()).isZero());
     }
 
     @Test
