@@ -187,6 +187,39 @@ class MassCancelOrderTest {
         assertThat(old.heard(35, 531)).contains("35=r 531=0");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void norIsItsCopy(boolean resentByTheStandby) {
+        RawTrader old = bench.logOn("alice");
+        RawTrader standby = bench.logOn("alice");
+        standby.send("D", "11=a|" + BUY_100);
+        pause();
+        String cancel = "11=q|530=7|60=" + old.time(0);
+        old.send("q", cancel);
+        pause();
+        RawTrader engine = resentByTheStandby ? standby : bench.logOn("alice");
+
+        engine.send("q", "97=Y|" + cancel);
+
+        assertThat(open()).containsExactly("a");
+        assertThat(engine.heard(35, 531)).contains("35=r 531=0");
+    }
+
+    @Test
+    void aCopyIsConfirmedThoughAnOrderFollowedTheFirstAtOnce() {
+        RawTrader old = bench.logOn("alice");
+        old.send("D", "11=before|" + BUY_100);
+        String cancel = "11=q|530=7|60=" + old.time(0);
+        old.queue("q", cancel);
+        old.send("D", "11=after|" + BUY_100);
+        RawTrader engine = bench.logOn("alice");
+
+        engine.send("q", "97=Y|" + cancel);
+
+        assertThat(open()).containsExactly("after");
+        assertThat(engine.heard(35, 531)).contains("35=r 531=7");
+    }
+
     private RawTrader holdACancelBetweenTwoOrders(HoldUp how) {
         other.send("D", "11=earlier|" + BUY_100);
         RawTrader engine = hold(how);

@@ -8,10 +8,12 @@ import io.crossvenue.core.ledger.CancelCommand;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.order.FixOrigin.SessionLogon;
 import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.TokenRange;
 import io.crossvenue.core.session.SessionEpoch;
 import io.crossvenue.router.call.Call;
 import io.crossvenue.router.call.LastWord;
 import java.util.Iterator;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,17 +45,38 @@ public record CancelReach(CancelCommand.CancelAll command, boolean leavesDoubt) 
                 call.name().resent(),
                 ledger.desk().kills().contains(new Kill(Kill.Scope.TRADER, trader)));
         // A repeat stops nothing more, so it leaves the doubt of its first attempt.
-        ChangeDate first = bars.firstDateOf(new CancelAllBars.Bar(call.orders(), date, call.name()));
+        CancelAllBars.Bar bar = new CancelAllBars.Bar(call.orders(), date, call.name());
+        ChangeDate first = bars.firstDateOf(bar);
         boolean takenOver = epoch != null && ledger.epochs().isTakenOver(epoch);
+        MassCancel least = cancel.sparingAfter(sureMicros(first) + errorMicros);
+        MassCancel most =
+                cancel.sparingAfter(first.latestMicros() + errorMicros).byDatesAlone();
+        boolean leavesDoubt = (sureMicros(first) < first.latestMicros() || takenOver)
+                && anyUnstopped(
+                        ledger,
+                        trader,
+                        takenOver ? 0 : first.earliestMicros() - LastWord.TOLERANCE_MICROS,
+                        order -> most.covers(order) && !least.covers(order));
         return new CancelReach(
                 new CancelCommand.CancelAll(cancel, date, call.name()),
-                (sureMicros(first) < first.latestMicros() || takenOver)
-                        && anyBetween(
-                                ledger,
-                                takenOver ? 0 : first.earliestMicros() - LastWord.TOLERANCE_MICROS,
-                                cancel.sparingAfter(sureMicros(first) + errorMicros),
-                                cancel.sparingAfter(first.latestMicros() + errorMicros)
-                                        .byDatesAlone()));
+                leavesDoubt || (cancel.resent() && bars.has(bar) && firstSparedAnEarlierOrder(ledger, cancel, first)));
+    }
+
+    /** The first attempt's Logon is not stored, so only the orders that it left show that it had been taken over. */
+    private static boolean firstSparedAnEarlierOrder(Ledger ledger, MassCancel copy, ChangeDate first) {
+        MassCancel earlier = new MassCancel(
+                copy.orders(),
+                first.earliestMicros() - 1,
+                Long.MAX_VALUE,
+                TokenRange.NONE,
+                null,
+                true,
+                copy.sparesOperators());
+        return anyUnstopped(
+                ledger,
+                copy.orders().trader(),
+                0,
+                order -> earlier.covers(order) && ledger.kills().stopOf(order) == null);
     }
 
     /** A client that says when it decided is believed. */
@@ -63,17 +86,14 @@ public record CancelReach(CancelCommand.CancelAll command, boolean leavesDoubt) 
                 : Math.min(date.latestMicros(), date.earliestMicros() + EXACT_MICROS);
     }
 
-    private static boolean anyBetween(Ledger ledger, long sinceMicros, MassCancel least, MassCancel most) {
-        Iterator<Order> newest = ledger.orders()
-                .indexesOf(least.orders().trader())
-                .below(Long.MAX_VALUE, true)
-                .iterator();
+    private static boolean anyUnstopped(Ledger ledger, String trader, long sinceMicros, Predicate<Order> inDoubt) {
+        Iterator<Order> newest =
+                ledger.orders().indexesOf(trader).below(Long.MAX_VALUE, true).iterator();
         for (int searched = 0; newest.hasNext(); searched++) {
             Order order = newest.next();
             if (order.createdAtMicros() < sinceMicros) {
                 return false;
-            } else if (searched == SEARCHED_MAX
-                    || (order.stop() == null && most.covers(order) && !least.covers(order))) {
+            } else if (searched == SEARCHED_MAX || (order.stop() == null && inDoubt.test(order))) {
                 return true;
             }
         }
