@@ -38,6 +38,7 @@ final class Checkpoints {
     private final boolean recoversItself;
 
     private final Cursor from;
+    private final boolean pastUnknown;
     private final long firstWanted;
     /** How many requests with each of the trader's numbers have no answer yet. */
     private NavigableMap<Long, Integer> unanswered = new TreeMap<>();
@@ -111,6 +112,7 @@ final class Checkpoints {
         refusingSaved = logon.reset();
         cursor = confirmed.cursor();
         from = logon.hasCursor() ? logon.cursor() : new Cursor(cursor);
+        pastUnknown = from.positions().isEmpty() && !logon.restarts() && nextExpected != 1;
         firstWanted = recoversItself ? logon.sequence() : confirmed.nextIn();
     }
 
@@ -133,6 +135,11 @@ final class Checkpoints {
     /** Where the stream of orders goes on from. */
     Cursor from() {
         return from;
+    }
+
+    /** Whether the engine goes on with a session that has no checkpoint, so that nothing says which reports it is owed. */
+    boolean pastUnknown() {
+        return pastUnknown;
     }
 
     /** The first of the trader's numbers that may not have been answered. */

@@ -120,6 +120,10 @@ final class TradingSession implements Front.StreamListener {
     @Override
     public void opened(Cursor at) {
         sessionContext.checkpoints().opened(at);
+        if (sessionContext.checkpoints().pastUnknown()) {
+            // Sent in this turn, the News would precede the Logon's answer, or be skipped by its gap fill.
+            tasks.soon(() -> IntStream.range(0, at.positions().size()).forEach(this::gap));
+        }
     }
 
     @Override

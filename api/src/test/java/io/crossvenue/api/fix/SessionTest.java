@@ -236,8 +236,9 @@ class SessionTest {
                 .containsExactly("35=A 34=5700");
         alice.send("2", "7=83|16=0");
 
-        assertThat(alice.heard(35, 34, 43, 123, 36, 7))
-                .containsExactly("35=4 34=83 43=Y 123=Y 36=5701", "35=2 34=5701 7=1", "35=8 34=5702");
+        assertThat(alice.heard(35, 34, 43, 123, 36, 7, 148))
+                .containsExactly(
+                        "35=4 34=83 43=Y 123=Y 36=5701", "35=2 34=5701 7=1", "35=B 34=5702 148=gap", "35=8 34=5703");
     }
 
     @Test

@@ -321,8 +321,8 @@ class StockEngineTest {
         alice.send("2", "7=" + nextIn + "|16=0");
         replay(2, 600, "D", "11=a|" + BUY_100);
 
-        assertThat(reports(97, 17))
-                .containsExactly("97=Y 17=K001:new", "97=Y 17=K001-1:e1", "97=Y 17=K001-2:e2", "17=0");
+        assertThat(reports(97, 17, 148))
+                .containsExactly("148=gap", "97=Y 17=K001:new", "97=Y 17=K001-1:e1", "97=Y 17=K001-2:e2", "17=0");
     }
 
     @Test
