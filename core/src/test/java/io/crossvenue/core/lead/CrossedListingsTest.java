@@ -8,6 +8,7 @@ import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.VenueTerms;
+import io.crossvenue.core.ledger.CorrectionCommand;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Listing;
@@ -160,9 +161,7 @@ class CrossedListingsTest {
 
     /** After all three have agreed, A goes to 0.61, B to 0.39, and D to these prices. */
     private void crossBesideAThird(int bid, int ask) {
-        shard.change(
-                new DeskChange.PutVenues(List.of(new VenueTerms("D", Finality.ORDERED, 100, 3_000, 0, Fees.FREE))));
-        save(new Contract("C", "", List.of(ON_A, ON_B, ON_D)));
+        addD();
         agreeNearHalf();
         requote(shard.a, 6_000, 6_200);
         requote(shard.b, 3_800, 4_000);
@@ -196,6 +195,43 @@ class CrossedListingsTest {
         shard.waitMillis(15_000);
 
         assertThat(unused()).containsExactly("A");
+    }
+
+    @Test
+    void removingTheOlderListingDoesNotFreeANewOne() {
+        addBAfterA();
+        quote(shard.b, 1_900, 2_100);
+        shard.waitMillis(7_000);
+
+        save(new Contract("C", "", List.of(ON_B)));
+        shard.waitMillis(7_000);
+
+        assertThat(unused()).containsExactly("B");
+    }
+
+    @Test
+    void twoNewListingsThatAgreeOutvoteAnOlderOne() {
+        addBAfterA();
+        addD();
+        requote(shard.b, 1_900, 2_100);
+        requote(new ScriptedVenue("D", shard), 1_900, 2_100);
+
+        shard.waitMillis(7_000);
+
+        assertThat(unused()).containsExactly("A", "B", "D");
+    }
+
+    @Test
+    void theLivePricesOfAVenueThatIsSwitchedOffStillCount() {
+        agreeNearHalf();
+        shard.leader.propose(new CorrectionCommand.Contradicted("A", "", "for a test"));
+        requote(shard.a, 7_900, 8_100);
+        requote(shard.b, 1_900, 2_100);
+
+        shard.waitMillis(7_000);
+
+        assertThat(shard.ledger.mayRouteTo("A")).isFalse();
+        assertThat(unused()).contains("B");
     }
 
     @Test
@@ -246,6 +282,12 @@ class CrossedListingsTest {
         shard.waitMillis(2_500);
         save(new Contract("C", "", List.of(ON_A, ON_B)));
         shard.market.feed("B").reset(0, Book.State.OPEN);
+    }
+
+    private void addD() {
+        shard.change(
+                new DeskChange.PutVenues(List.of(new VenueTerms("D", Finality.ORDERED, 100, 3_000, 0, Fees.FREE))));
+        save(new Contract("C", "", List.of(ON_A, ON_B, ON_D)));
     }
 
     private void agreeNearHalf() {

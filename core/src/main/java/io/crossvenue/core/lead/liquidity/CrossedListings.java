@@ -71,7 +71,7 @@ public final class CrossedListings {
      */
     public Set<ListingCheck.Pair> outvoted(String contract) {
         List<Book> voters = liquidity.books(contract).stream()
-                .filter(book -> trusted(book) && liquidity.mayRouteTo(book) && !liquidity.halted(book))
+                .filter(book -> !liquidity.halted(book))
                 .toList();
         Set<ListingCheck.Pair> pairs = new LinkedHashSet<>();
         for (Book high : voters) {
@@ -85,16 +85,25 @@ public final class CrossedListings {
                     List<Book> below = voters.stream()
                             .filter(book -> sideOf(book, ask, bid) < 0)
                             .toList();
-                    if (above.size() <= below.size() && !confirmed(high)) {
+                    if (loses(high, above, below)) {
                         below.forEach(other -> pairs.add(pair(high, other)));
                     }
-                    if (below.size() <= above.size() && !confirmed(low)) {
+                    if (loses(low, below, above)) {
                         above.forEach(other -> pairs.add(pair(low, other)));
                     }
                 }
             }
         }
         return pairs;
+    }
+
+    /** A barred listing protects no other, and wins no tie. */
+    private boolean loses(Book book, List<Book> ownSide, List<Book> otherSide) {
+        long own = ownSide.stream().filter(this::sound).count();
+        return sound(book)
+                && !confirmed(book)
+                && (otherSide.size() > own
+                        || (otherSide.size() == own && otherSide.stream().anyMatch(this::sound)));
     }
 
     /** Positive if the book crosses the gap's lower end by more than its upper end, and negative if by less. */
@@ -234,17 +243,11 @@ public final class CrossedListings {
         return ask != 0 && bid - ask >= WIDE;
     }
 
-    /**
-     * Any change of a pair's other listing frees one that has never agreed, since that is judged again before it gets a
-     * child. One that has agreed would be used at once, so only a change to the opposite outcome frees it.
-     */
+    /** Of the changes to a pair's other listing, only one to the opposite outcome explains the crossing. */
     private Stream<ListingCheck.Pair> standing(ListingCheck check) {
         String contract = check.contract();
         return check.crossed().stream()
-                .filter(pair -> listed(contract, pair.doubted()))
-                .filter(pair -> check.agreed().contains(pair.doubted())
-                        ? !listedAsOpposite(contract, pair.other())
-                        : listed(contract, pair.other()));
+                .filter(pair -> listed(contract, pair.doubted()) && !listedAsOpposite(contract, pair.other()));
     }
 
     private boolean listedAsOpposite(String contract, long mark) {
