@@ -8,7 +8,7 @@
 
 **Fix.** Carried size counts as closable on every venue. One that does not hold it rejects the child.
 
-A model-run tester of prices then showed that an order of one round filled nothing, time after time. Such an order now counts on carried size only if no venue is sure to take it.
+A model-run tester of prices then showed that an order of one round filled nothing, time after time. Such an order now counts on carried size only if no venue is sure to take all of it. So it can still pass over the venue that holds the size.
 
 **Cost.** A venue that is out of cash gets some children that it rejects, until the size has been booked with `adjust --carried`. After a reject, half of the child goes to the next best price.
 

@@ -6,7 +6,7 @@
 
 **Cause.** An order [passed a level over](level-taken-whole-or-not-at-all.md) if it needed over 32 children of under 16 contracts there. We call those crumbs.
 
-**Fix.** Every order takes crumbs. Standing orders' crumbs are paced by `CrumbPace`: each shard sends a venue a run of 250, or 50 a second. When those or the venue's messages run out, the orders rest for 5 s, and then come back. A standing order takes no more crumbs once it is large enough to risk `fill-cap`, or has used half of an operator's cap on children.
+**Fix.** Every order takes crumbs. Standing orders' crumbs are paced by `CrumbPace`: each shard sends a venue a run of 250, or 50 a second. When those or the venue's messages run out, the orders rest for 5 s, and then come back. An order takes no more crumbs once it is large enough to risk `fill-cap`. Under an operator's cap on children, it takes them only if half of what is left of the cap is enough. A model-run tester of routing showed that merely stopping at half was not: the last 32 bites then reached the cap.
 
 | Option | Why not |
 |---|---|
@@ -16,6 +16,6 @@
 
 **Cost.** [More children](../price-against-0.5.0.md). A book's `limitToTake` is unchanged, so a tighter limit can now take a level too, in crumbs.
 
-**What stays.** Crumbs go one after another, so an `ioc` order gets as many as its time allows. A round still sends what one bite leaves to the next best price.
+**What stays.** That tester also showed that a pause holds back every standing order on its venue, so a `gtd` order of a few seconds can expire unfilled. `RoundedFeeTest` has a marked test. Crumbs go one after another, so an `ioc` order gets as many as its time allows. A round still sends what one bite leaves to the next best price.
 
 **Test.** `RoundedFeeTest.smallBitesFillAnOrderOfAnySizeWhole`, and the three after it.

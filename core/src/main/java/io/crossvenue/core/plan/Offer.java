@@ -38,9 +38,9 @@ public record Offer(Book book, ListingRules rules, List<Level> levels) {
      * What an order asks of a book.
      *
      * @param reach the furthest price of YES
-     * @param crumbs whether it takes a level that needs very many small children
+     * @param crumbsMax how many small children it can spend on a level, if that is more than any order may
      */
-    public record Want(Terms terms, long size, int reach, boolean crumbs) {}
+    public record Want(Terms terms, long size, int reach, long crumbsMax) {}
 
     /** Null if the book has nothing for this order. Levels past the wanted size are left out. */
     public static @Nullable Offer of(Book book, ListingRules rules, Want want, FreeSize free) {
@@ -79,7 +79,7 @@ public record Offer(Book book, ListingRules rules, List<Level> levels) {
             // A child is admitted whole, so its size so far counts against each further level.
             long room = worst.sizeAt(Outcome.YES.price(childPrice, terms.outcome()), false, wanted)
                     - (oneChild ? total : 0);
-            if (room < (want.crumbs ? 1 : leastRoom(size))) {
+            if (room < leastRoom(size, Math.max(SMALL_BITES_MAX, want.crumbsMax))) {
                 break;
             }
             size = oneChild ? Math.min(size, room) : size;
@@ -91,7 +91,11 @@ public record Offer(Book book, ListingRules rules, List<Level> levels) {
 
     /** A level of this size has only crumbs unless each child may have at least this much of it. */
     public static long leastRoom(long size) {
-        return Math.max(1, Math.min(BITE_MIN, -Math.floorDiv(-size, SMALL_BITES_MAX)));
+        return leastRoom(size, SMALL_BITES_MAX);
+    }
+
+    private static long leastRoom(long size, long bitesMax) {
+        return Math.max(1, Math.min(BITE_MIN, -Math.floorDiv(-size, bitesMax)));
     }
 
     /** A level as a taker of this outcome on this side sees it. */

@@ -22,6 +22,7 @@ import io.crossvenue.core.venue.VenueOrder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** At 0.82 the fee is a cent each for a fill of up to 19. For one of 20 it breaks a limit of 0.8097. */
 class RoundedFeeTest {
@@ -86,16 +87,33 @@ class RoundedFeeTest {
         assertThat(shard.order(order).status()).isEqualTo(Status.FILLED);
     }
 
-    @Test
-    void theyLeaveAStandingOrderHalfOfAnOperatorsCapOnChildren() {
-        shard.change(new DeskChange.SetLimits("", new Limits(0, 0, 0, 0, 2_000, 100)));
+    @ParameterizedTest
+    @CsvSource({"GTC, 40, 0", "IOC, 40, 0", "GTC, 98, 0", "IOC, 98, 0", "GTC, 102, 200", "IOC, 102, 200"})
+    void underACapOnChildrenTheyAreTakenOnlyIfHalfOfItIsEnough(TimeInForce timeInForce, int cap, long filled) {
+        shard.change(new DeskChange.SetLimits("", new Limits(0, 0, 0, 0, 2_000, cap)));
         shard.a.shows(true, 8_000, 10_000);
-        long order = shard.submit(TestOrders.on("A", TestOrders.terms(Side.SELL, 2_400, 7_887, TimeInForce.GTC)));
+        long order = shard.submit(TestOrders.on("A", TestOrders.terms(Side.SELL, 200, 7_887, timeInForce)));
 
         fillEveryBite();
 
-        assertThat(shard.order(order).filled()).isEqualTo(200_00);
-        assertThat(shard.a.child().sizeHundredths()).isEqualTo(2_200_00);
+        assertThat(shard.order(order).filled()).isEqualTo(Sizes.of(filled));
+        assertThat(shard.order(order).atChildCap()).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A pause holds back every standing order on its venue",
+            withExceptions = AssertionError.class)
+    void aColleaguesLongRunOfThemHoldsNoOtherOrderBack() {
+        shard.change(new DeskChange.SetLimits("", new Limits(0, 0, 0, 0, 2_000, 0)));
+        shard.a.shows(true, 8_000, 10_000);
+        shard.submit(TestOrders.on("A", TestOrders.terms(Side.SELL, 1_400, 7_887, TimeInForce.GTC)));
+        fillEveryBite();
+
+        long order = shard.submit(TestOrders.on("A", TestOrders.terms(Side.SELL, 132, 7_887, TimeInForce.GTC)));
+        fillEveryBite();
+
+        assertThat(shard.order(order).filled()).isEqualTo(132_00);
     }
 
     @Test

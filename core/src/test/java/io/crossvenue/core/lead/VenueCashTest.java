@@ -75,10 +75,11 @@ class VenueCashTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"100, B 20", "0, A 20"})
-    void anOrderOfOneRoundCountsOnCarriedSizeOnlyIfNoVenueIsSureToTakeIt(long dollarsOnB, String child) {
+    @CsvSource({"100, 500, B 20", "0, 500, A 20", "100, 1, A 20"})
+    void anOrderOfOneRoundCountsOnCarriedSizeOnlyIfNoVenueIsSureToTakeIt(long dollarsOnB, long shownOnB, String child) {
         carryAShortAndSpendAllOnA();
         fund("B", dollarsOnB);
+        shard.b.asks(5_000, shownOnB);
         Terms terms = terms(Side.BUY, 20, 5_200, TimeInForce.IOC);
 
         assertThat(sent(shard.submit(terms.with(terms.options().withWorkForMillis(0)))))

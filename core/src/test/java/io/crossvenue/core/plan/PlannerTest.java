@@ -162,7 +162,8 @@ class PlannerTest {
             Optional.ofNullable(Offer.of(
                             market.books("C").get(v),
                             ListingRules.of(venue, ListingTerms.NONE, 0),
-                            new Offer.Want(terms, terms.size(), terms.yesSide() == Side.BUY ? 9_999 : 1, true),
+                            new Offer.Want(
+                                    terms, terms.size(), terms.yesSide() == Side.BUY ? 9_999 : 1, Long.MAX_VALUE),
                             (price, shown) -> shown))
                     .ifPresent(offers::add);
         }

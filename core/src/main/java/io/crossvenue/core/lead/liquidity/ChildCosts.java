@@ -12,6 +12,7 @@ import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.plan.Offer;
 import io.crossvenue.core.position.DeskHolding;
 import io.crossvenue.core.position.Positions;
 import io.crossvenue.core.venue.VenueReport;
@@ -51,9 +52,18 @@ public final class ChildCosts {
         Side side = terms.yesSide();
         return terms.options().workForMillis() != 0
                 || liquidity.books(book.contract(), terms).stream()
-                        .filter(other -> liquidity.ready(other) && liquidity.showsWithinLimit(other, terms))
+                        .filter(other -> liquidity.ready(other) && showsAllOf(other, terms))
                         .noneMatch(other ->
                                 covered(other, side, other.bestPrice(side.opposite()), size, closable(other, side, 0)));
+    }
+
+    private boolean showsAllOf(Book book, Terms terms) {
+        Offer offer = Offer.of(
+                book,
+                liquidity.rules(book),
+                new Offer.Want(terms, terms.size(), terms.yesLimit(), 0),
+                (price, shown) -> shown);
+        return offer != null && offer.size() == terms.size();
     }
 
     private boolean covered(Book book, Side side, int price, long size, long closable) {

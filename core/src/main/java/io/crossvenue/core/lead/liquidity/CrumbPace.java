@@ -16,8 +16,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Paces the {@linkplain Offer.Want#crumbs crumbs} that standing orders take, which could otherwise be most of the desk's
- * children. Such an order rests while its venue's crumbs are paused. An immediate order cannot, so it always takes them.
+ * Paces the {@linkplain Offer.Want#crumbsMax crumbs} that standing orders take, which could otherwise be most of the desk's
+ * children. Such an order rests while its venue's crumbs are paused. An immediate order cannot, so it is not paced.
  */
 public final class CrumbPace {
     private static final double PER_SEC = 50;
@@ -37,21 +37,16 @@ public final class CrumbPace {
         this.time = time;
     }
 
-    /** The order is null if it is not yet in the ledger. */
-    public boolean allowed(Book book, Terms terms, @Nullable Order order) {
-        return terms.immediate() || (!paused.contains(book.venue()) && (order == null || hasChildrenToSpare(order)));
-    }
-
-    /** Crumbs must not bring an order to a cap that would stop it. */
-    private boolean hasChildrenToSpare(Order order) {
-        return !order.isLarge()
-                && (2 * order.children().size() < order.childrenMax()
-                        || proposals
-                                        .ledger()
-                                        .desk()
-                                        .limitsOf(order.key().trader())
-                                        .children()
-                                == 0);
+    /** How many the order may send there without nearing a cap. The order is null if it is not yet in the ledger. */
+    public long most(Book book, String trader, Terms terms, @Nullable Order order) {
+        if ((order != null && order.isLarge()) || (!terms.immediate() && paused.contains(book.venue()))) {
+            return 0;
+        }
+        int cap = proposals.ledger().desk().limitsOf(trader).children();
+        if (cap == 0) {
+            return Long.MAX_VALUE;
+        }
+        return (order == null ? cap : order.childrenMax() - order.children().size()) / 2;
     }
 
     void proposed(Order order, Child child) {

@@ -222,8 +222,11 @@ final class Offers {
         Terms terms = order.terms();
         OwnBook ours = liquidity.current(book);
         Offer.FreeSize free = (price, shown) -> ours.freeSize(terms.yesSide(), price, shown);
-        Offer.Want want =
-                new Offer.Want(terms, size, anyPrice(terms.yesSide()), liquidity.crumbs.allowed(book, terms, order));
+        Offer.Want want = new Offer.Want(
+                terms,
+                size,
+                anyPrice(terms.yesSide()),
+                liquidity.crumbs.most(book, order.key().trader(), terms, order));
         return Offer.of(book, liquidity.rules(book), want, free) != null;
     }
 
@@ -235,7 +238,10 @@ final class Offers {
 
     private Offer.Want want(Taker taker, Book book, int reach) {
         return new Offer.Want(
-                taker.terms(), taker.size(), reach, liquidity.crumbs.allowed(book, taker.terms(), taker.order()));
+                taker.terms(),
+                taker.size(),
+                reach,
+                liquidity.crumbs.most(book, taker.trader(), taker.terms(), taker.order()));
     }
 
     private Offer.FreeSize free(Taker taker, Book book, boolean withDoubts) {
