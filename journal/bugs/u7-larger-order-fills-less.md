@@ -14,7 +14,7 @@
 | The design that `98e31c1b` reverted | A standing order of 128 still filled where one of 129 only rested. |
 | 32 crumbs for each order | An order of 132 would fill whole, and one of 136 only 128. |
 
-**Cost.** [More children](../price-against-0.5.0.md). A book's `limitToTake` is unchanged, so a tighter limit can now take a level too, in crumbs.
+**Cost.** [About a third more children](../price-against-0.5.0.md) at the peak. Standing orders' crumbs are bounded by the pace above. An `ioc` order's are not paced: only its size, its time and 5,000 children bound them. A book's `limitToTake` is unchanged, so a tighter limit can now take a level too, in crumbs.
 
 **What stays.** That tester also showed that a pause holds back every standing order on its venue, so a `gtd` order of a few seconds can expire unfilled. `RoundedFeeTest` has a marked test. Crumbs go one after another, so an `ioc` order gets as many as its time allows. A round still sends what one bite leaves to the next best price.
 

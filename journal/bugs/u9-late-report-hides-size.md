@@ -12,6 +12,6 @@ Other firms' cancels make such falls all the time. So the count is not a claim, 
 
 **Cost.** A share that wants such size waits a round trip, though the fall was most often a cancel.
 
-**What stays.** A fill leaves no trace if another firm adds as much in the same update.
+**What stays.** A fill leaves no trace if another firm adds as much in the same update. A model-run tester of routing also showed that size stays hidden if the acknowledgement is over a second late too. `OwnBook.levelFell` counts no fall for such a child, and `SharedLevelTest` has a marked test.
 
 **Test.** `SharedLevelTest.colleaguesWhoseFillsAreReportedLateHideNothing`.

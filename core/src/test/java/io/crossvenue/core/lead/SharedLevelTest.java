@@ -22,6 +22,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The feed can be ahead of a child's reports or behind them. No size is subtracted twice. */
 class SharedLevelTest {
@@ -618,6 +619,36 @@ class SharedLevelTest {
 
         assertThat(pricesOf(buy)).containsOnly(5_000);
         assertThat(shard.order(buy).reserved()).isEqualTo(300_00);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A fall is not counted while the child is unacknowledged",
+            withExceptions = AssertionError.class)
+    void norDoesOneWhoseAcknowledgementIsLateToo() {
+        shard.b.asks(5_800, 1_000);
+        shard.submit(on("A", terms(Side.SELL, 100, 5_000, TimeInForce.GTC)));
+        String child = shard.a.child().childId();
+        long arrivedMicros = shard.a.now();
+        show(400);
+        shard.waitMillis(1_500);
+        show(300);
+        shard.a.says(new VenueReport.Found(
+                child,
+                shard.a.now(),
+                0,
+                arrivedMicros,
+                ChildState.WORKING,
+                0,
+                List.of(),
+                VenueReport.Trouble.NONE,
+                ""));
+        shard.a.feedCatchesUp();
+
+        shard.submit(terms(Side.BUY, 300, 6_500, TimeInForce.IOC));
+        shard.waitMillis(300);
+
+        assertThat(shard.b.orders).isEmpty();
     }
 
     @Test

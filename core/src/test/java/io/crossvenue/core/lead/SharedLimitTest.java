@@ -13,8 +13,10 @@ import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.TimeInForce;
 import java.util.List;
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** This is one of four shards, which share the 60 messages a second of A, the cheaper venue. It gets 150 orders at once. */
 class SharedLimitTest {
@@ -39,6 +41,14 @@ class SharedLimitTest {
 
         assertThat(shard.a.orders).hasSizeGreaterThan(60);
         assertThat(shard.a.orders.size() + shard.b.orders.size()).isEqualTo(ORDERS);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A shard counts on only its own part of the dearer venue",
+            withExceptions = AssertionError.class)
+    void allWaitEvenIfTheDearerVenueIsAsTight() {
+        allWaitForTheCheapVenueWhileTheOtherShardsPassTheirPartsOn(60);
     }
 
     private void burst(int limitOfB, double sparedPerSec) {
