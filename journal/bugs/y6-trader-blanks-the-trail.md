@@ -14,3 +14,5 @@ A fixed share for each trader was rejected: with 1,800 traders it is 18 KB, whic
 **Test.** `AuditFilesTest.tradersWhoFloodAStalledWriterCostAnotherNeitherALineNorItsTerms` and `AuditedRequestTest.allThatTheRescueKeyDoesIsKeptInItsName`.
 
 **A second way in.** A model-run tester of this fix sent bodies of `%41,`, whose joined words each cost two hashes, and held up the trail's thread until a stop lost others' lines. A text now gets a bounded number of tries, past which its candidates are hidden untried, and the senders take turns. `KeyScrubberTest` and `AuditFilesTest.nobodysLineWaitsForAllOfAnothers` test these.
+
+The first bound, a try for every 16 characters, hid 22 ordinary ids of a batch, as the next tester found. It is now one for every two, so that test's limit on what is left of a dense text rose from 10,000 characters to 31,000. A turn is now 32 KB and not one line, so the other test allows 128 lines ahead, in place of one.

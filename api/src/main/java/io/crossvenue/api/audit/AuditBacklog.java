@@ -20,7 +20,7 @@ final class AuditBacklog {
     private static final int WHOLE_SHARE = 8;
 
     private static final int ENTRY_BYTES = 256;
-    private static final int BATCH_BYTES = 256 << 10;
+    private static final int BATCH_BYTES = 32 << 10;
 
     private final Map<String, Queue<AuditEntry>> inTurn = new LinkedHashMap<>();
     private final Map<String, Long> bytesBySender = new HashMap<>();
@@ -41,18 +41,19 @@ final class AuditBacklog {
         return true;
     }
 
-    /** Removes the oldest entry of each sender in turn. */
+    /** Removes the oldest entries of each sender in turn. One who fills the batch goes to the back. */
     synchronized List<AuditEntry> nextBatch() {
         List<AuditEntry> batch = new ArrayList<>();
         for (long enough = freeBytes + BATCH_BYTES; freeBytes < enough && !inTurn.isEmpty(); ) {
             String sender = inTurn.keySet().iterator().next();
             Queue<AuditEntry> own = Objects.requireNonNull(inTurn.remove(sender));
-            AuditEntry entry = own.remove();
+            while (freeBytes < enough && !own.isEmpty()) {
+                count(sender, -weight(own.element()));
+                batch.add(own.remove());
+            }
             if (!own.isEmpty()) {
                 inTurn.put(sender, own);
             }
-            batch.add(entry);
-            count(sender, -weight(entry));
         }
         return batch;
     }

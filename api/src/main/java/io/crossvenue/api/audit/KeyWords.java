@@ -23,7 +23,7 @@ final class KeyWords {
     /** Three characters for each, as in a URL. */
     private static final int SPELT_LENGTH_MAX = 3 * Keys.LENGTH_MAX;
 
-    /** A text gets this many tries, and one for each shortest key that it could hold. Any further candidate is hidden untried. */
+    /** A text gets this many tries, and one for every two characters. Any further candidate is hidden untried. */
     private static final int TRIES_MIN = 256;
 
     private static final Pattern ESCAPE = Pattern.compile("(?:%|\\\\u00)(\\p{XDigit}{2})|\\\\(.)");
@@ -45,7 +45,7 @@ final class KeyWords {
         BitSet keys = new BitSet();
         Deque<Integer> starts = new ArrayDeque<>(List.of(0));
         int quoted = 0;
-        int triesLeft = TRIES_MIN + text.length() / Keys.LENGTH_MIN;
+        int triesLeft = TRIES_MIN + text.length() / 2;
         for (int at = 0; at <= text.length(); at++) {
             char next = at == text.length() ? '"' : text.charAt(at);
             boolean endsQuote = QUOTES.indexOf(next) >= 0;

@@ -155,7 +155,7 @@ class AuditFilesTest {
             await("1970-01-02", AuditEntry.RESCUE_KEY);
         }
 
-        assertThat(Files.readAllLines(file("1970-01-02")).subList(0, 4))
+        assertThat(Files.readAllLines(file("1970-01-02")).subList(0, 132))
                 .anyMatch(line -> line.contains(AuditEntry.RESCUE_KEY));
     }
 

@@ -51,7 +51,7 @@ class KeyScrubberTest {
     @Test
     void aTextWithTooManyPossibleKeysToTryLosesThemAndKeepsItsShortValues() {
         assertThat(keys.scrub("{\"account\":\"" + "%41,".repeat(15_000) + "\",\"size\":5}", DESK))
-                .hasSizeLessThan(10_000)
+                .hasSizeLessThan(31_000)
                 .endsWith("[a key]\",\"size\":5}");
     }
 
@@ -68,6 +68,15 @@ class KeyScrubberTest {
             assertThat(keys.scrub("?account=" + URLEncoder.encode(key, StandardCharsets.UTF_8) + "&side=buy", desk))
                     .isEqualTo("?account=[a key]&side=buy");
         }
+    }
+
+    @Test
+    void aFullBatchOfIdsWithManySeparatorsIsKeptWhole() {
+        String batch =
+                "{\"orderId\":\"NWWY00BFUGP4Z2PM8XOS4GG\",\"amendId\":\"desk1/quoter:C0:yes:bid:2027-01-09T13:20:54.123Z:7\",\"size\":5},"
+                        .repeat(100);
+
+        assertThat(keys.scrub(batch, DESK)).isEqualTo(batch);
     }
 
     private WeakReference<String> useACopyOf(String key) {
