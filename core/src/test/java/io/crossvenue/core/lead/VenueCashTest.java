@@ -25,11 +25,14 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 class VenueCashTest {
     private final TestShard shard = new TestShard(Finality.ORDERED);
@@ -84,6 +87,23 @@ class VenueCashTest {
 
         assertThat(sent(shard.submit(terms.with(terms.options().withWorkForMillis(0)))))
                 .containsExactly(child);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "carried size has no venue, so no venue is sure to take it",
+            withExceptions = MultipleFailuresError.class)
+    void anOrderOfOneRoundClosesCarriedSizeAtTheBestPrice() {
+        carryAShortAndSpendAllOnA();
+        fund("B", 100);
+        shard.a.asks(4_000, 500);
+        shard.b.asks(5_000, 500);
+        Terms terms = terms(Side.BUY, 20, 5_200, TimeInForce.IOC);
+
+        var children = sent(shard.submit(terms.with(terms.options().withWorkForMillis(0))));
+
+        assertThat(children).isNotEmpty();
+        SoftAssertions.assertSoftly(softly -> softly.assertThat(children).containsExactly("A 20"));
     }
 
     private void carryAShortAndSpendAllOnA() {
