@@ -106,14 +106,17 @@ class FaultsTest {
     }
 
     @Test
-    void aClearRejectBehindAVagueOneIsRecordedAsWithheld() {
+    void overFixAClearRejectFollowsAVagueOneAndIsNotRecordedAsWithheld() {
         rig.control(() -> rig.venue.setSettings(Configs.read("{cash: '0'}", SettingsChange.class)));
         rig.faults("vagueReject: 1");
         IntStream.range(0, 100).forEach(n -> desk.take("A-" + n, 50, 1));
 
         assertThat(desk.news()).hasSize(100).allMatch(reply -> reply.endsWith("REJECTED 0 UNAVAILABLE"));
-        assertThat(rig.recorded("withheld"))
+        rig.run(3_100);
+        assertThat(rig.recorded("withheld")).isEmpty();
+        assertThat(desk.news())
                 .isNotEmpty()
+                .allMatch(reply -> reply.endsWith("REJECTED 0 NO_FUNDS"))
                 .hasSameSizeAs(rig.recorded("done").stream()
                         .filter(line -> line.toString().contains("no-funds"))
                         .toList());

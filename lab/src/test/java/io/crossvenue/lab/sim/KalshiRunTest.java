@@ -76,6 +76,21 @@ class KalshiRunTest {
     }
 
     @Test
+    void onlyAClearRejectThatAVagueOneHidesIsRecordedAsWithheld() throws IOException {
+        run(
+                "venues.alder.cash='300'",
+                "faults={vagueReject: 1, lostAck: 0, lateAck: 0, lostReport: 0, lateReport: 0, lostAnswer: 0, lateAnswer: 0}");
+
+        assertThat(ofAlder("withheld"))
+                .map(line -> line.get("id"))
+                .isNotEmpty()
+                .containsExactlyElementsOf(ofAlder("done").stream()
+                        .filter(end -> end.path("reason").asText().equals("no-funds"))
+                        .map(end -> end.get("id"))
+                        .toList());
+    }
+
+    @Test
     void queriesLeaveRoomForTheAdaptersRoutineReads() {
         Report report = run(
                 "durationSec=12",

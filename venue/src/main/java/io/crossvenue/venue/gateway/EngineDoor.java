@@ -34,6 +34,11 @@ public final class EngineDoor {
         void hear(List<EngineReport> reports);
 
         default void entered() {}
+
+        /** Whether its protocol has no way to tell of a clear reject after a vague one. */
+        default boolean hearsOneReject() {
+            return false;
+        }
     }
 
     public EngineDoor(Context context, Engine engine, Recorder recorder) {
@@ -85,7 +90,7 @@ public final class EngineDoor {
         } else {
             EngineReport vague = engine.report(child, Reply.State.REJECTED, null, Reason.UNAVAILABLE);
             List<EngineReport> truth = enter(child);
-            if (child.history().state() == Reply.State.REJECTED) {
+            if (sender.hearsOneReject() && child.history().state() == Reply.State.REJECTED) {
                 recorder.withheld(child.id());
             }
             sender.hear(List.of(vague));

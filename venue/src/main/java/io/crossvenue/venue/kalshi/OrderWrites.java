@@ -190,6 +190,11 @@ final class OrderWrites {
         }
 
         @Override
+        public boolean hearsOneReject() {
+            return true;
+        }
+
+        @Override
         public void entered() {
             port.orders.add(order);
             order.child().history().fillsAsOf(Long.MAX_VALUE).forEach(fill -> port.orders.traded(order.child(), fill));
