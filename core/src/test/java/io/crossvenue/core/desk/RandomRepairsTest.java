@@ -1,11 +1,13 @@
 package io.crossvenue.core.desk;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -13,6 +15,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Random histories of the desk, cut at every point as by a restore, and repaired. */
 class RandomRepairsTest {
@@ -88,6 +92,28 @@ class RandomRepairsTest {
     @ParameterizedTest
     @MethodSource("seeds")
     void soTheyDoIfShard0HasFreedNamesSinceItsRestore(int seed) {
+        repairsAfterFreeing(seed).forEach(each -> assertSame(each.payable, each.repaired, "shard 0", each.cut));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Neither branch has the result that would pay it",
+            withExceptions = MultipleFailuresError.class)
+    void aLostAdjustmentComesBackThoughBothBranchesHaveFreedItsName() {
+        Optional<Freed> wrong = seeds().boxed()
+                .flatMap(seed -> repairsAfterFreeing(seed).stream())
+                .filter(each -> !each.repaired.books().equals(each.uncut.books()))
+                .findFirst();
+
+        assertSoftly(promise -> promise.assertThat(wrong).isEmpty());
+    }
+
+    /** @param payable the uncut books, less the adjustments on names that both branches have freed */
+    private record Freed(int cut, ShardBooks repaired, ShardBooks uncut, ShardBooks payable) {}
+
+    /** It also checks the alert, and a shard that lost nothing. */
+    private static List<Freed> repairsAfterFreeing(int seed) {
+        List<Freed> repairs = new ArrayList<>();
         List<Revision> all = history(seed, 2, REVISIONS);
         for (int cut = 1; cut < all.size(); cut++) {
             List<Revision> lost = all.subList(0, Math.min(all.size(), cut + 1 + cut % 20));
@@ -103,10 +129,11 @@ class RandomRepairsTest {
             List<Adjustment> unpayable = new ArrayList<>();
             ShardBooks expected = withoutLateAdjustments(lost, cut, stillTaken.get(false), unpayable);
 
-            assertSame(expected.save(Revision.UPKEEP, rest), first, "shard 0", cut);
+            repairs.add(new Freed(cut, first, uncut, expected.save(Revision.UPKEEP, rest)));
             assertThat(unpayable).allMatch(each -> first.notPutBack().contains(ContractRepair.describe(each)));
             assertSame(uncut, new ShardBooks(lost).adopt(first.desk()), "a shard that lost nothing", cut);
         }
+        return repairs;
     }
 
     @ParameterizedTest
