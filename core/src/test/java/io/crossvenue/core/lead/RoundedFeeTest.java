@@ -1,6 +1,7 @@
 package io.crossvenue.core.lead;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.Fees;
 import io.crossvenue.core.desk.DeskChange;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** At 0.82 the fee is a cent each for a fill of up to 19. For one of 20 it breaks a limit of 0.8097. */
 class RoundedFeeTest {
@@ -103,7 +105,7 @@ class RoundedFeeTest {
     @Test
     @ExpectedToFail(
             value = "A pause holds back every standing order on its venue",
-            withExceptions = AssertionError.class)
+            withExceptions = MultipleFailuresError.class)
     void aColleaguesLongRunOfThemHoldsNoOtherOrderBack() {
         shard.change(new DeskChange.SetLimits("", new Limits(0, 0, 0, 0, 2_000, 0)));
         shard.a.shows(true, 8_000, 10_000);
@@ -113,7 +115,24 @@ class RoundedFeeTest {
         long order = shard.submit(TestOrders.on("A", TestOrders.terms(Side.SELL, 132, 7_887, TimeInForce.GTC)));
         fillEveryBite();
 
-        assertThat(shard.order(order).filled()).isEqualTo(132_00);
+        assertSoftly(promise -> promise.assertThat(shard.order(order).filled()).isEqualTo(132_00));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "An order that needs over half of the cap takes none",
+            withExceptions = MultipleFailuresError.class)
+    void underACapOnChildrenALargerOrderFillsNoLess() {
+        shard.change(new DeskChange.SetLimits("", new Limits(0, 0, 0, 0, 2_000, 100)));
+        shard.a.shows(true, 8_000, 10_000);
+        long order = shard.submit(TestOrders.on("A", TestOrders.terms(Side.SELL, 2_400, 7_887, TimeInForce.GTC)));
+
+        fillEveryBite();
+
+        assertSoftly(promise -> {
+            promise.assertThat(shard.order(order).filled()).isEqualTo(200_00);
+            promise.assertThat(shard.a.child().sizeHundredths()).isEqualTo(2_200_00);
+        });
     }
 
     @Test
