@@ -22,7 +22,7 @@ Each strict form is now [a marked test](tests-of-known-bugs.md).
 | A clear reject behind a vague one is recorded as `withheld` (aa1c3a56) | Right on Kalshi's protocol, which answers once and streams no reject. Over FIX the clear reject follows, so the line was a needless excuse. Only Kalshi's port writes it now. Seed 73004725 passes, as do the 120 seeds up to 600 that cut a venue's cash. |
 | `SharedLimitTest` | The dearer venue's limit went from 200 to 400. The case of 200 is back, and passes. |
 | `RandomBooksTest` | It skipped a retired position's cost on the ledger's own sign that it was paid. The model must now agree. |
-| `RoundedFeeTest`: a colleague's long run | Its mark also took a broken set-up for the bug. It now takes only the promise. |
+| `RoundedFeeTest`: a colleague's long run, and `SharedLimitTest`: two tight venues | Their marks also took a broken set-up for the bug. They now take only the promise. |
 
 ## Weaker, and left so
 
@@ -55,4 +55,4 @@ They are narrower in one way: all fills belong to one child, where each had its 
 | `PullCommandTest` | It still finds one live child, and now allows no new child of any kind. |
 | `AuditFilesTest`: a stalled writer | The large entry fills one sender's share. The same lines must be dropped and counted. |
 | `SessionTest`, `StockEngineTest`, `DeskRepairTest`, `FinishedOrdersTest` | They expect more: a notice of a gap, a contract's name, a whole statement's refusal. |
-| Versions of formats, longer keys, `TraderPositionTest`, `ShardBooks` | They follow new constants and signatures. |
+| Versions of formats, longer keys, `TraderPositionTest`, `ShardBooks`, the stub of `ReconcileTest` | They follow new constants, signatures and fields. |

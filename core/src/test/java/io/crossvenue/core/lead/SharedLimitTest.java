@@ -2,6 +2,7 @@ package io.crossvenue.core.lead;
 
 import static io.crossvenue.core.lead.TestOrders.terms;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.Fees;
 import io.crossvenue.core.desk.DeskChange;
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** This is one of four shards, which share the 60 messages a second of A, the cheaper venue. It gets 150 orders at once. */
 class SharedLimitTest {
@@ -46,9 +48,14 @@ class SharedLimitTest {
     @Test
     @ExpectedToFail(
             value = "A shard counts on only its own part of the dearer venue",
-            withExceptions = AssertionError.class)
+            withExceptions = MultipleFailuresError.class)
     void allWaitEvenIfTheDearerVenueIsAsTight() {
-        allWaitForTheCheapVenueWhileTheOtherShardsPassTheirPartsOn(60);
+        burst(60, 0.97 * 45);
+
+        assertSoftly(promise -> {
+            promise.assertThat(shard.a.orders.size()).isEqualTo(ORDERS);
+            promise.assertThat(shard.b.orders.size()).isZero();
+        });
     }
 
     private void burst(int limitOfB, double sparedPerSec) {
