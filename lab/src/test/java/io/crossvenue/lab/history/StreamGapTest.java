@@ -1,8 +1,14 @@
 package io.crossvenue.lab.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.Outcome;
+import io.crossvenue.core.order.Side;
+import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.order.TimeInForce;
 import io.crossvenue.router.front.Cursor;
 import io.crossvenue.router.front.Front;
 import java.util.ArrayList;
@@ -11,6 +17,8 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 class StreamGapTest {
     private static final long RETENTION_MILLIS = 20_000;
@@ -43,15 +51,7 @@ class StreamGapTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void soDoesACursorFromBeforeALoss(boolean resumedAtOnce) {
-        routers.trade("seen", 1_00);
-        Cursor saved = catchUp(Cursor.START).live.join();
-        routers.runFor(1_000);
-        var backups =
-                routers.nodes.stream().map(node -> node.machine.disk().copy()).toList();
-        routers.rest("lost");
-        routers.nodes.forEach(node -> node.machine.powerOff());
-        routers.nodes.forEach(node -> node.machine.disk().restore(backups.get(node.id)));
-        routers.nodes.forEach(Routers.Node::start);
+        Cursor saved = loseInARestore(() -> routers.rest("lost"));
         routers.runFor(resumedAtOnce ? 1 : 5_000);
 
         Heard heard = new Heard();
@@ -60,6 +60,39 @@ class StreamGapTest {
 
         assertThat(heard.messages).containsOnly("gap on 0");
         assertThat(catchUp(heard.live.join()).messages).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a restore that no venue can show looks like an election",
+            withExceptions = MultipleFailuresError.class)
+    void alsoIfTheLostOrderHadNoChild() {
+        Terms tooLow = new Terms(Side.BUY, Outcome.YES, Sizes.of(1), 50, TimeInForce.GTC, 0);
+        Cursor saved = loseInARestore(() -> {
+            routers.ask(front -> front.submit(Routers.key("lost"), tooLow));
+            routers.runFor(1_000);
+            assertThat(routers.order("lost").isFinal()).isFalse();
+            assertThat(routers.order("lost").children()).isEmpty();
+        });
+        routers.runFor(5_000);
+
+        List<String> heard = catchUp(saved).messages;
+
+        assertSoftly(promise -> promise.assertThat(heard).contains("gap on 0"));
+    }
+
+    /** Returns a cursor from before the backups. */
+    private Cursor loseInARestore(Runnable lost) {
+        routers.trade("seen", 1_00);
+        Cursor saved = catchUp(Cursor.START).live.join();
+        routers.runFor(1_000);
+        var backups =
+                routers.nodes.stream().map(node -> node.machine.disk().copy()).toList();
+        lost.run();
+        routers.nodes.forEach(node -> node.machine.powerOff());
+        routers.nodes.forEach(node -> node.machine.disk().restore(backups.get(node.id)));
+        routers.nodes.forEach(Routers.Node::start);
+        return saved;
     }
 
     private Heard catchUp(Cursor from) {
