@@ -58,7 +58,8 @@ final class OrderEntry {
                 origin.resent() ? 0 : token,
                 origin.staleAtMicros(),
                 origin.address().fields(),
-                sessionContext.finder().epoch().logon());
+                sessionContext.finder().epoch().logon(),
+                origin.resent() ? Math.max(1, origin.decidedMicros()) : 0);
         date = sessionContext.dates().next(origin).ofOrder();
         inDoubt = origin.resent();
     }
@@ -179,7 +180,7 @@ final class OrderEntry {
 
     private Timing timing(Front front) {
         Timing timing = front.now().dated(date);
-        return origin.resent() ? timing.firstSentAt(Math.max(1, origin.decidedMicros())) : timing;
+        return origin.resent() ? timing.firstSentAt(message.firstSentMicros()) : timing;
     }
 
     private boolean isPastDeadline(Terms terms) {

@@ -176,6 +176,26 @@ class MassCancelOrderTest {
     }
 
     @Test
+    void aCopyThatEntersBeforeTheHeldCancelArrivesIsEndedIfItWasFirstSentBeforeThat() {
+        RawTrader old = bench.logOn("alice");
+        old.holdUp();
+        String before = "60=" + old.time(0);
+        old.send("q", "11=q|530=7|" + before);
+        String after = "60=" + old.time(0);
+        bench.pass(3);
+        RawTrader engine = bench.connect("alice");
+        engine.clockOffsetSec = -1;
+        engine.send("A", "98=0|108=30|141=Y|554=alice-key-for-tests");
+        engine.send("D", "97=Y|11=before|" + before + "|" + BUY_100);
+        engine.send("D", "97=Y|11=after|" + after + "|" + BUY_100);
+        assertThat(open()).hasSize(2);
+
+        release(old);
+
+        assertThat(open()).containsExactly("after");
+    }
+
+    @Test
     void aCancelThatSparesAnEarlierOrderForItsLogonIsNotConfirmed() {
         RawTrader old = bench.logOn("alice");
         bench.logOn("alice").send("D", "11=a|" + BUY_100);

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param logon of that connection; null if it did not come over FIX, and up to release 0.5.0
  * @param resent its engine may have sent it before, on an earlier connection
  * @param sparesOperators it leaves the closes that operators have entered for its trader
+ * @param sent null if it did not come over FIX, and up to release 0.5.0
  */
 public record MassCancel(
         OrderSelection orders,
@@ -24,23 +25,25 @@ public record MassCancel(
         TokenRange behind,
         FixOrigin.@Nullable SessionLogon logon,
         boolean resent,
-        boolean sparesOperators) {
+        boolean sparesOperators,
+        @Nullable EngineTime sent) {
     public static MassCancel ofLapsed(Lease.Id lease) {
         return ofAll(OrderSelection.under(lease));
     }
 
     /** It spares none of these. */
     public static MassCancel ofAll(OrderSelection orders) {
-        return new MassCancel(orders, 0, 0, TokenRange.NONE, null, false, false);
+        return new MassCancel(orders, 0, 0, TokenRange.NONE, null, false, false, null);
     }
 
     public MassCancel sparingAfter(long micros) {
-        return new MassCancel(orders, micros, sparesThroughMicros, behind, logon, resent, sparesOperators);
+        return new MassCancel(orders, micros, sparesThroughMicros, behind, logon, resent, sparesOperators, sent);
     }
 
     /** What it would cover if it came from another sender. */
     public MassCancel byDatesAlone() {
-        return new MassCancel(orders, sparesAfterMicros, sparesThroughMicros, behind, null, resent, sparesOperators);
+        return new MassCancel(
+                orders, sparesAfterMicros, sparesThroughMicros, behind, null, resent, sparesOperators, sent);
     }
 
     public boolean covers(Order order) {
@@ -54,11 +57,21 @@ public record MassCancel(
         FixOrigin entry = order.submitted().options().fix();
         if (behind.has(order) || (entry != null && logon != null && entry.token() != 0 && entry.follows(logon))) {
             return false;
+        } else if (entry != null && isCopyOfAnEarlierOrder(entry)) {
+            return true;
         } else if (entry != null && logon != null && !resent && entry.precedes(logon)) {
             return true;
         }
         long decidedMicros = order.decidedAtMicros() == 0 ? order.createdAtMicros() : order.decidedAtMicros();
         return decidedMicros <= sparesAfterMicros || decidedMicros > sparesThroughMicros;
+    }
+
+    /** A copy's date includes its second journey, so its engine's own clock has a say too. */
+    private boolean isCopyOfAnEarlierOrder(FixOrigin entry) {
+        FixOrigin.SessionLogon by = entry.enteredBy();
+        return by != null
+                && entry.firstSentMicros() != 0
+                && EngineTime.of(by.senderCompId(), entry.firstSentMicros()).isNoLaterThan(sent);
     }
 
     public Stop reason() {

@@ -20,6 +20,7 @@ public final class RequestFormat {
     private static final int REDUCE_ONLY = 4;
     private static final int LEASE = 8;
     private static final int FIX_LOGON = 16;
+    private static final int FIX_FIRST_SENT = 32;
 
     private RequestFormat() {}
 
@@ -104,14 +105,19 @@ public final class RequestFormat {
         Integer payForSpeed = options.payForSpeed();
         FixOrigin fix = options.fix();
         FixOrigin.SessionLogon logon = fix == null ? null : fix.enteredBy();
+        long firstSentMicros = fix == null ? 0 : fix.firstSentMicros();
         out.signed(options.workForMillis()).list(options.venues(), ByteWriter::text);
         out.code((options.postOnly() ? POST_ONLY : 0)
                 | (payForSpeed == null ? 0 : PAY_FOR_SPEED)
                 | (options.reduceOnly() ? REDUCE_ONLY : 0)
                 | (options.lease().isEmpty() ? 0 : LEASE)
-                | (logon == null ? 0 : FIX_LOGON));
+                | (logon == null ? 0 : FIX_LOGON)
+                | (firstSentMicros == 0 ? 0 : FIX_FIRST_SENT));
         if (logon != null) {
             out.text(logon.senderCompId()).number(logon.number());
+        }
+        if (firstSentMicros != 0) {
+            out.number(firstSentMicros);
         }
         out.number(options.enterByMicros()).text(options.account()).optional(fix, RequestFormat::origin);
         if (payForSpeed != null) {
@@ -127,17 +133,18 @@ public final class RequestFormat {
         List<String> venues = in.list(ByteReader::name);
         int flags = in.code();
         ByteReader.require(
-                flags <= (POST_ONLY | PAY_FOR_SPEED | REDUCE_ONLY | LEASE | FIX_LOGON),
+                flags <= (POST_ONLY | PAY_FOR_SPEED | REDUCE_ONLY | LEASE | FIX_LOGON | FIX_FIRST_SENT),
                 "an order's options have an unknown flag");
         FixOrigin.SessionLogon logon =
                 (flags & FIX_LOGON) == 0 ? null : new FixOrigin.SessionLogon(in.name(), in.number());
+        long firstSentMicros = (flags & FIX_FIRST_SENT) == 0 ? 0 : in.number();
         return new OrderOptions(
                 workForMillis,
                 venues,
                 (flags & POST_ONLY) != 0,
                 in.number(),
                 in.name(),
-                in.optional(from -> origin(from, logon)),
+                in.optional(from -> origin(from, logon, firstSentMicros)),
                 (flags & PAY_FOR_SPEED) == 0 ? null : in.intNumber(),
                 (flags & REDUCE_ONLY) != 0,
                 (flags & LEASE) == 0 ? "" : in.name());
@@ -148,9 +155,13 @@ public final class RequestFormat {
         out.list(origin.routing(), (to, field) -> to.number(field.tag()).text(field.value()));
     }
 
-    private static FixOrigin origin(ByteReader in, FixOrigin.@Nullable SessionLogon logon) {
+    private static FixOrigin origin(ByteReader in, FixOrigin.@Nullable SessionLogon logon, long firstSentMicros) {
         return new FixOrigin(
-                in.number(), in.number(), in.list(from -> new FixOrigin.Field(from.intNumber(), from.name())), logon);
+                in.number(),
+                in.number(),
+                in.list(from -> new FixOrigin.Field(from.intNumber(), from.name())),
+                logon,
+                firstSentMicros);
     }
 
     private static void level(ByteWriter out, Level level) {

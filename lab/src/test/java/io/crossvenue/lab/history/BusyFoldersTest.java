@@ -255,7 +255,7 @@ class BusyFoldersTest extends ReleasedFolders {
         routers.ask(front -> front.saveSessions(
                 List.of(new FixSession(id, 7, 1, opened.origin(), read, null, 42, 3, false, List.of(8L)))));
         long staleAtMicros = routers.ask(front -> CompletableFuture.completedFuture(front.clockMicros())) + 30_000_000;
-        Terms byFix = buy(12).with(OrderOptions.NONE.withFix(new FixOrigin(3, staleAtMicros, List.of(), null)));
+        Terms byFix = buy(12).with(OrderOptions.NONE.withFix(new FixOrigin(3, staleAtMicros, List.of(), null, 0)));
         routers.ask(front -> front.submit(key(half + "-fix"), byFix));
         routers.await(() -> routers.order(half + "-fix").isFinal());
     }

@@ -167,7 +167,7 @@ class LostHistoryTest {
     }
 
     private static Terms overFix(long token) {
-        return buy(7).with(OrderOptions.NONE.withFix(new FixOrigin(token, 0, List.of(), null)));
+        return buy(7).with(OrderOptions.NONE.withFix(new FixOrigin(token, 0, List.of(), null, 0)));
     }
 
     private Terms forgetTooMany() {

@@ -43,7 +43,8 @@ public record CancelReach(CancelCommand.CancelAll command, boolean leavesDoubt) 
                 call.behind(),
                 epoch == null ? null : new SessionLogon(epoch.session().senderCompId(), epoch.logon()),
                 call.name().resent(),
-                ledger.desk().kills().contains(new Kill(Kill.Scope.TRADER, trader)));
+                ledger.desk().kills().contains(new Kill(Kill.Scope.TRADER, trader)),
+                call.name().sent());
         // A repeat stops nothing more, so it leaves the doubt of its first attempt.
         CancelAllBars.Bar bar = new CancelAllBars.Bar(call.orders(), date, call.name());
         ChangeDate first = bars.firstDateOf(bar);
@@ -71,7 +72,8 @@ public record CancelReach(CancelCommand.CancelAll command, boolean leavesDoubt) 
                 TokenRange.NONE,
                 null,
                 true,
-                copy.sparesOperators());
+                copy.sparesOperators(),
+                null);
         return anyUnstopped(
                 ledger,
                 copy.orders().trader(),
