@@ -126,12 +126,14 @@ public final class Positions {
 
     /** Whether carried size has been given this venue. Parts that offset each other get theirs by ordinary adjustments. */
     private static boolean placedOn(String venue, TraderPosition held, List<Adjustment> booked) {
-        return booked.stream()
-                        .filter(each -> (each.carried() || held.carried() == 0)
-                                && each.venue().equals(venue))
-                        .mapToLong(Adjustment::size)
-                        .sum()
-                != 0;
+        List<Adjustment> there =
+                booked.stream().filter(each -> each.venue().equals(venue)).toList();
+        long given = there.stream()
+                .filter(Adjustment::carried)
+                .mapToLong(Adjustment::size)
+                .sum();
+        long all = there.stream().mapToLong(Adjustment::size).sum();
+        return given != 0 || (held.carried() == 0 && all != 0);
     }
 
     /** No position that retired with the contract has a later booking or result. One that 0.5.0 left may have one up to the upgrade. */

@@ -357,6 +357,42 @@ class BooksTest {
         assertThat(books.statement(0, to)).containsExactly("alder,0,1,100,0,0.00,0.00,-20.00,100,20.00,0.00");
     }
 
+    @Test
+    void aCarriedFillIsStillCorrectedOnceAnAdjustmentHasClosedItsSize() {
+        Order carried = carry(100, 4_000);
+        books.adjust("alder", 100, 4_000, 0, 0, true);
+        books.adjust("alder", -100, 6_000, 0);
+
+        books.reprice(carried, 0, 3_900);
+        assertThat(books.figures().cashMicros()).isEqualTo(21_000_000);
+
+        books.bust(carried, 0, 100);
+        assertThat(books.figures())
+                .extracting(Valuation::size, Valuation::carried, Valuation::cashMicros)
+                .containsExactly(-100_00L, 0L, 60_000_000L);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "an upgrade names no venues for carried size that has retired",
+            withExceptions = MultipleFailuresError.class)
+    void theBustOfCarriedSizeThatAnEarlierReleaseRetiredLeavesItsPayoutOnItsDay() {
+        books = new Books(LedgerRules.FROM_0_4);
+        Order carried = books.fill("alder", 100, 4_000);
+        books.restart();
+        books.upgrade(LedgerRules.FROM_0_5);
+        long from = books.cut();
+        books.resolve("", 10_000);
+        long to = books.cut();
+        books.retire();
+        books.upgrade(LedgerRules.CURRENT);
+        List<String> day = books.statement(from, to);
+        assertThat(day).containsExactly(",100,0,0,0,0.00,100.00,100.00,0,0.00,");
+        books.bust(carried, 0, 100);
+
+        assertSoftly(softly -> softly.assertThat(books.statement(from, to)).isEqualTo(day));
+    }
+
     private Order carry(long contracts, int price) {
         books = new Books(LedgerRules.FROM_0_4);
         Order order = books.fill("alder", contracts, price);
