@@ -56,3 +56,7 @@ They are narrower in one way: all fills belong to one child, where each had its 
 | `AuditFilesTest`: a stalled writer | The large entry fills one sender's share. The same lines must be dropped and counted. |
 | `SessionTest`, `StockEngineTest`, `DeskRepairTest`, `FinishedOrdersTest` | They expect more: a notice of a gap, a contract's name, a whole statement's refusal. |
 | Versions of formats, longer keys, `TraderPositionTest`, `ShardBooks`, the stub of `ReconcileTest` | They follow new constants, signatures and fields. |
+
+## Changed later
+
+The two `aSessionThatNoRouterRemembers` tests, of `SessionTest` and `StockEngineTest`, now expect a `gap` News too. A second model-run reader found them as strict: their lists are still exact.

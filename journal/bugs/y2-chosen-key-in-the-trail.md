@@ -12,4 +12,4 @@
 
 **Cost.** More hashes on the trail's own thread. It was not timed.
 
-**Test.** `AuditedRequestTest`. A model-run tester of the fix found that a bar, an apostrophe or a space in a key still hid it from the scrubber, so `KeyScrubberTest` now tries every character.
+**Test.** `AuditedRequestTest`. A model-run tester of the fix found that a bar, an apostrophe or a space in a key still hid it from the scrubber, so `KeyScrubberTest` now tries every character. The next found the same of a quote with many separators, so each JSON string is also tried whole. A refusal that quotes such a key, or only its start, may still show it.

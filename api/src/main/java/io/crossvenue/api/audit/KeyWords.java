@@ -26,7 +26,8 @@ final class KeyWords {
     /** A text gets this many tries, and one for every two characters. Any further candidate is hidden untried. */
     private static final int TRIES_MIN = 256;
 
-    private static final Pattern ESCAPE = Pattern.compile("(?:%|\\\\u00)(\\p{XDigit}{2})|\\\\(.)");
+    private static final Pattern URL_ESCAPE = Pattern.compile("%(\\p{XDigit}{2})");
+    private static final Pattern JSON_ESCAPE = Pattern.compile("\\\\u00(\\p{XDigit}{2})|\\\\(.)");
 
     private KeyWords() {}
 
@@ -45,17 +46,23 @@ final class KeyWords {
         BitSet keys = new BitSet();
         Deque<Integer> starts = new ArrayDeque<>(List.of(0));
         int quoted = 0;
+        int string = 0;
+        boolean escaped = false;
         int triesLeft = TRIES_MIN + text.length() / 2;
         for (int at = 0; at <= text.length(); at++) {
             char next = at == text.length() ? '"' : text.charAt(at);
             boolean endsQuote = QUOTES.indexOf(next) >= 0;
-            boolean mayBeInKey = next == '\'' || text.startsWith("\\\"", at - 1);
+            boolean mayBeInKey = next == '\'' || (escaped && at < text.length());
+            escaped = !escaped && next == '\\';
             boolean endsWords = (endsQuote && !mayBeInKey) || SPACES.indexOf(next) >= 0;
             if (!endsWords && !endsQuote && PUNCTUATION.indexOf(next) < 0) {
                 continue;
             }
             if (endsQuote && starts.element() != quoted) {
                 starts.add(quoted);
+            }
+            if (endsQuote && endsWords && string != quoted) {
+                starts.add(string);
             }
             for (int from : starts) {
                 if (at - from >= Keys.LENGTH_MIN
@@ -71,19 +78,24 @@ final class KeyWords {
             }
             starts.add(at + 1);
             quoted = endsQuote ? at + 1 : quoted;
+            string = endsQuote && endsWords ? at + 1 : string;
         }
         return keys;
     }
 
     private static boolean spellsKey(String word, Desk desk) {
-        return Stream.of(word, unescaped(word), unescaped(word.replace('+', ' ')))
+        return Stream.of(
+                        word,
+                        unescaped(word, JSON_ESCAPE),
+                        unescaped(word, URL_ESCAPE),
+                        unescaped(word.replace('+', ' '), URL_ESCAPE))
                 .distinct()
                 .anyMatch(spelling -> desk.traderWithKeyHash(Keys.hash(spelling)) != null);
     }
 
     /** Unlike a decoder of URLs or of JSON, it takes a piece of either, however that was cut. */
-    private static String unescaped(String word) {
-        return ESCAPE.matcher(word)
+    private static String unescaped(String word, Pattern escapes) {
+        return escapes.matcher(word)
                 .replaceAll(escape -> Matcher.quoteReplacement(
                         escape.group(1) == null
                                 ? escape.group(2)

@@ -12,6 +12,8 @@ import java.lang.ref.WeakReference;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -77,6 +79,21 @@ class KeyScrubberTest {
                         .repeat(100);
 
         assertThat(keys.scrub(batch, DESK)).isEqualTo(batch);
+    }
+
+    @Test
+    void aRandomKeyThatIsAWholeJsonStringIsHidden() {
+        Random random = new Random(1);
+        for (int round = 0; round < 200; round++) {
+            String key = random.ints(Keys.LENGTH_MAX, '!', '~' + 1)
+                    .mapToObj(Character::toString)
+                    .collect(Collectors.joining());
+            Desk desk = Desk.of(new DeskChange.PutTraders(
+                    List.of(new Trader("bob", Role.TRADER, List.of(Keys.hash(key)), Limits.UNSET))));
+
+            assertThat(keys.scrub('"' + key.replace("\\", "\\\\").replace("\"", "\\\"") + '"', desk))
+                    .isEqualTo("\"[a key]\"");
+        }
     }
 
     private WeakReference<String> useACopyOf(String key) {
