@@ -192,6 +192,13 @@ final class Books {
         change(new DeskChange.PutContracts(List.of(new Contract(CONTRACT, "", List.of(listings)))));
     }
 
+    /** Lists it in one upload with so many other contracts. */
+    void listAmong(int others, Listing... listings) {
+        List<Contract> sheet = new ArrayList<>(List.of(new Contract(CONTRACT, "", List.of(listings))));
+        IntStream.range(0, others).forEach(n -> sheet.add(new Contract(CONTRACT + n, "", List.of())));
+        change(new DeskChange.PutContracts(sheet));
+    }
+
     boolean takes(String symbol, String venue) {
         return ledger.positions()
                 .symbolUse(ledger.desk(), ledger.desk().contract(CONTRACT), 0)

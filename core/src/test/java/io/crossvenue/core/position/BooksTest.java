@@ -393,6 +393,41 @@ class BooksTest {
         assertSoftly(softly -> softly.assertThat(books.statement(from, to)).isEqualTo(day));
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "the contract's name stands in for a symbol that the history has lost",
+            withExceptions = MultipleFailuresError.class)
+    void sizeHeldUnderASymbolFromAnAbridgedUploadKeepsTheContractsOwnNameOut() {
+        Listing birch = new Listing("birch", "B", Outcome.YES);
+        books = new Books(LedgerRules.FROM_0_5);
+        books.fill("alder", 100, 4_000);
+        books.listAmong(5, new Listing("alder", "OLD", Outcome.YES), birch);
+        for (int edit = 0; edit <= 64; edit++) {
+            books.list(birch);
+        }
+        books.upgrade(LedgerRules.CURRENT);
+
+        assertSoftly(softly -> softly.assertThat(books.takes("C", "alder")).isFalse());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "an upgrade takes a freed name's retirement for its last booking",
+            withExceptions = MultipleFailuresError.class)
+    void noSpanMayReachALateBustUnderANameThatAnEarlierReleaseFreed() {
+        books = new Books(LedgerRules.FROM_0_5);
+        Order bought = books.fill("alder", 100, 4_000);
+        books.resolve("", 10_000);
+        books.retire();
+        long from = books.cut();
+        books.bust(bought, 0, 100);
+        books.freeName();
+        books.upgrade(LedgerRules.CURRENT);
+        long forgotten = books.ledger.positions().marks().forgottenMicros();
+
+        assertSoftly(softly -> softly.assertThat(forgotten).isGreaterThan(from));
+    }
+
     private Order carry(long contracts, int price) {
         books = new Books(LedgerRules.FROM_0_4);
         Order order = books.fill("alder", contracts, price);
