@@ -7,10 +7,13 @@ These fixes took the bugs of 0.5.0 that lose data, trade wrongly or let someone 
 Three model-run testers tried 0.5.0 afresh, and filed 21 reports. Eight more each took a group of fixes. **Every one of the eight broke at least one fix,** by another way into its bug or by a fault that the fix had caused.
 Fixes that were mended and tried again often broke again: the order of FIX mass cancels, crossed listings, small children and the trail's scrubber.
 
-No new tester has tried the last mends of those four, nor those of `reconcile`, turns at sessions, a second lost majority, Kalshi's feed after a break, and gaps over FIX.
+No new tester has tried the last mends of those four, nor those of carried size, `reconcile`, turns at sessions, a second lost majority, Kalshi's feed after a break, and gaps over FIX.
 Testers only reran the staged cases of W2, W5, W6, W12, W14, W15, V2, V4, V9, S2 and Y1, and did not try U17, or Y5 over FIX.
 
 T7's two staged cases pass since the fixes to FIX dates, and so does one each of V7, X7 and X10. T7 has no test or file of its own, so it does not count as fixed.
+
+All 58 staged cases of the worst rank passed at `493d6b4c`, in one run. The promise check's `crashes` and `waiver` broke nothing at `5f51aa8b`, in one run each. W11's three staged cases book made-up children, and now [fail by design](changed-checks-of-0.6.0.md).
+S13's staged case failed on crowded cores and then passed three times, so it cannot stand in for a test.
 
 ## What they cost
 
@@ -30,7 +33,7 @@ The fixes were not timed one by one. The extra children are probably the [small 
 
 - `RandomRepairsTest`, `ArchitectureTest` and `PositionCommandsTest` failed every time for a while, after changes to retirements and spans. Each was mended.
 - `ContractCommandsTest` failed once on crowded cores, when both listings of a contract were barred. The likely cause is a change of leader before its trust in the first listing was logged. That is unproven, and the test now confirms that listing.
-- The staged case `repair_keeps_a_contract_with_a_freed_name` once waited 60 s for its routers to be ready, on crowded cores. That is untraced.
+- The staged case `repair_keeps_a_contract_with_a_freed_name` once waited 60 s for its routers to be ready, on crowded cores. That is untraced. Another cluster used fixed ports in the lab's range at about that time.
 
 ## Leads
 
@@ -44,6 +47,7 @@ These come from reading, unless they say otherwise.
 - With no stated position, `--book` takes a purchase and a sale that were repaired by hand at one size and price for a transfer, and books their fees again.
 - `reconcile` can compare only the total of carried sizes, so it accepts venues that state 0 where those net to 0. That was shown.
 - Offsetting positions from before 0.5.0 vanish, and `Closable.byVenue` omits strays. Either could let a close pass zero.
+- A venue whose carried size was placed only by ordinary adjustments drops corrections if those sum to 0.
 - `StateHash` omits revoked keys. `OrderWeight.TRADE` was not raised for the larger fills. `LeaderCalls.turnAway` trusts its own clock.
 
 **Orders and FIX**
@@ -55,6 +59,7 @@ These come from reading, unless they say otherwise.
 - Seen once: with one venue out of reach, `close` traded only the other side, left a flat trader short, and exited 1.
 - Seen once: `positions` printed 12000000.25 as `1.200000025E7`.
 - While five traders filled the streams' budget, a sixth's resume was closed with 4429 in 4 tries of 26.
+- A refusal's `detail` may show the first 64 characters of a long key in the trail.
 - A sheet with one venue's column may drop the other venues of a contract that has no symbols.
 
 **Venues and prices**
