@@ -24,20 +24,27 @@ public final class Closable {
      * @param except the number of an order whose children are left out, or 0
      */
     public static Map<String, Long> byVenue(Ledger ledger, String trader, String contract, Terms terms, long except) {
-        Side side = terms.yesSide();
+        Map<String, Long> left = onEveryVenue(ledger, trader, contract, terms.yesSide(), except);
+        left.keySet().removeIf(venue -> !terms.options().allows(venue));
+        return left;
+    }
+
+    /** As {@link #byVenue}, for any order on this side of YES. */
+    public static Map<String, Long> onEveryVenue(
+            Ledger ledger, String trader, String contract, Side side, long except) {
         Map<String, Long> left = new HashMap<>();
         TraderPosition position = ledger.positions().of(trader, contract);
         // Carried size may be on any venue, where it would cancel what seems to be held there.
         long carried = Math.max(0, side.cost(position.carried()));
         position.parts()
                 .forEach(part -> left.put(part.venue(), -side.cost(part.cost().size()) - carried));
-        for (Order order : ledger.orders().indexesOf(trader).openIn(contract)) {
-            if (order.terms().yesSide() == side && order.number() != except) {
-                order.unsettledChildren()
-                        .forEach(child -> left.merge(child.venue(), child.itemised() - child.reserved(), Long::sum));
-            }
+        unsettled(ledger, trader, contract, side)
+                .forEach((venue, total) -> left.merge(venue, -total.size(), Long::sum));
+        Order excepted = except == 0 ? null : ledger.orders().byNumber(except);
+        if (excepted != null && !excepted.isFinal()) {
+            excepted.unsettledChildren()
+                    .forEach(child -> left.merge(child.venue(), child.reserved() - child.itemised(), Long::sum));
         }
-        left.keySet().removeIf(venue -> !terms.options().allows(venue));
         return left;
     }
 
@@ -62,11 +69,26 @@ public final class Closable {
 
     /** The largest child that an ordinary order may send to the venue, so that no close there passes zero by filling after it. */
     public static long roomBeside(Ledger ledger, OrderKey key, Terms terms, String venue) {
-        return children(ledger, key, terms.yesSide(), venue).isEmpty()
+        UnsettledChildren.Total there = !ledger.orders().anyClosing(key)
+                ? null
+                : unsettled(ledger, key.trader(), key.contract(), terms.yesSide())
+                        .get(venue);
+        return there == null || there.closing() == 0
                 ? Long.MAX_VALUE
                 : Math.max(
                         0,
                         byVenue(ledger, key.trader(), key.contract(), terms, 0).getOrDefault(venue, 0L));
+    }
+
+    /** Whether the trader has a child on this side that does not rest, and so will soon fill or give its size back. */
+    public static boolean takerIsOut(Ledger ledger, OrderKey key, Side side) {
+        return unsettled(ledger, key.trader(), key.contract(), side).values().stream()
+                .anyMatch(total -> total.taking() > 0);
+    }
+
+    private static Map<String, UnsettledChildren.Total> unsettled(
+            Ledger ledger, String trader, String contract, Side side) {
+        return ledger.orders().indexesOf(trader).unsettled().byVenue(contract, side);
     }
 
     /** Throws a {@link Refusal} if a new or amended order has nothing to close. */

@@ -204,6 +204,10 @@ public final class OrderTable {
                         .toList();
     }
 
+    public boolean anyClosing(OrderKey key) {
+        return !closing.isEmpty() && closing.containsKey(key.withoutId());
+    }
+
     public int openCount() {
         return open;
     }

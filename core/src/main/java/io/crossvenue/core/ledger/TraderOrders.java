@@ -8,8 +8,6 @@ import io.crossvenue.core.order.Side;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -42,8 +40,8 @@ public final class TraderOrders {
     /** Null unless a position has been asked for while the ledger's own were incomplete. */
     private @Nullable Exposures exposures;
 
-    /** The numbers of the open orders. Null until a reduce-only order first needs them. */
-    private @Nullable Map<String, Set<Long>> openByContract;
+    /** Null until a reduce-only order first needs them. */
+    private @Nullable UnsettledChildren unsettled;
 
     TraderOrders(OrderTable table, int trader) {
         this.trader = trader;
@@ -75,25 +73,13 @@ public final class TraderOrders {
                 .mapToObj(each -> table.get(index.get(each)));
     }
 
-    /** Oldest first. */
-    public List<Order> openIn(String contract) {
-        if (openByContract == null) {
-            Map<String, Set<Long>> built = new HashMap<>();
-            below(Long.MAX_VALUE, true).forEach(order -> indexOpen(built, order));
-            openByContract = built;
+    UnsettledChildren unsettled() {
+        if (unsettled == null) {
+            UnsettledChildren built = new UnsettledChildren();
+            below(Long.MAX_VALUE, true).forEach(order -> built.put(null, order));
+            unsettled = built;
         }
-        return openByContract.getOrDefault(contract, Set.of()).stream()
-                .map(table::get)
-                .toList();
-    }
-
-    private static void indexOpen(Map<String, Set<Long>> index, Order order) {
-        Set<Long> numbers = index.computeIfAbsent(order.key().contract(), contract -> new TreeSet<>());
-        if (!order.isFinal()) {
-            numbers.add(order.number());
-        } else if (numbers.remove(order.number()) && numbers.isEmpty()) {
-            index.remove(order.key().contract());
-        }
+        return unsettled;
     }
 
     /** Oldest first. */
@@ -138,8 +124,8 @@ public final class TraderOrders {
         if (old == null || old.isFinal() != order.isFinal()) {
             byNumber.put(number, order.isFinal() ? FINISHED : OPEN);
         }
-        if (openByContract != null && (old == null || old.isFinal()) != order.isFinal()) {
-            indexOpen(openByContract, order);
+        if (unsettled != null) {
+            unsettled.put(old, order);
         }
         if (old == null) {
             byKey.add(KeyHashes.of(order.key()), number);

@@ -180,6 +180,7 @@ public final class Routing implements Decisions.Decider {
     /** Takes over an open order, once every open child of the desk is known. */
     public void inherit(Order order) {
         reserved.inherit(order);
+        closes.watch(order);
     }
 
     @Override

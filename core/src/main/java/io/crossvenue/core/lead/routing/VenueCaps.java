@@ -109,19 +109,9 @@ record VenueCaps(Proposals proposals, Liquidity liquidity, YieldingCloses closes
         return order.terms().options().reduceOnly()
                 && order.unsettledChildren().isEmpty()
                 && routable(order) == 0
-                && (order.terms().immediate() || !takerIsOut(order));
-    }
-
-    private boolean takerIsOut(Order close) {
-        return proposals
-                .ledger()
-                .orders()
-                .indexesOf(close.key().trader())
-                .openIn(close.key().contract())
-                .stream()
-                .filter(other -> other.terms().yesSide() == close.terms().yesSide())
-                .flatMap(other -> other.unsettledChildren().stream())
-                .anyMatch(child -> !child.intent().resting());
+                && (order.terms().immediate()
+                        || !Closable.takerIsOut(
+                                proposals.ledger(), order.key(), order.terms().yesSide()));
     }
 
     private boolean capped(Taker taker, Book book) {

@@ -28,6 +28,7 @@ final class YieldingCloses {
     private final Proposals proposals;
     private final Liquidity liquidity;
     private final OrderScheduler scheduler;
+    private final SleepingCloses sleeping;
     /** By trader and contract, and then by the number of the order that waits. */
     private final Map<OrderKey, Map<Long, Map<String, Long>>> wantedByVenue = new HashMap<>();
 
@@ -35,12 +36,13 @@ final class YieldingCloses {
         this.proposals = proposals;
         this.liquidity = liquidity;
         this.scheduler = scheduler;
+        sleeping = new SleepingCloses(proposals, scheduler);
     }
 
     /** Returns the plan with a wait in place of each child that must let a close leave first, and asks those closes to leave. */
     List<PlanStep> makeWay(Order order, OrderTime time, List<PlanStep> plan) {
-        List<Order> closes = proposals.ledger().orders().closing(order.key());
-        if (closes.isEmpty() || order.terms().options().reduceOnly()) {
+        if (!proposals.ledger().orders().anyClosing(order.key())
+                || order.terms().options().reduceOnly()) {
             return plan;
         }
         long forNs = Math.max(Time.MILLIS, Math.min(LOOK_NS, time.waitNs()));
@@ -65,7 +67,10 @@ final class YieldingCloses {
             wantedByVenue
                     .computeIfAbsent(order.key().withoutId(), first -> new TreeMap<>())
                     .put(order.number(), wanted);
-            closes.forEach(this::withdrawExcess);
+            Map<String, Long> left = left(order.key(), order.terms());
+            proposals.ledger().orders().closing(order.key()).stream()
+                    .filter(close -> close.terms().yesSide() == order.terms().yesSide())
+                    .forEach(close -> withdraw(close, left));
         }
         return steps;
     }
@@ -75,14 +80,22 @@ final class YieldingCloses {
      * earlier close decided first, so two waiting orders would wake each other for ever.
      */
     void changed(Order order) {
-        proposals.ledger().orders().closing(order.key()).forEach(close -> scheduler.now(close.number()));
+        sleeping.changed(order);
         if (order.terms().options().reduceOnly()) {
             waitingBeside(order.key()).keySet().forEach(scheduler::now);
         }
     }
 
+    /** From now on, a close is woken by the changes that affect it. */
+    void watch(Order order) {
+        if (order.terms().options().reduceOnly()) {
+            sleeping.sleep(order);
+        }
+    }
+
     /** Call it after each decision. An order keeps its share until then, since its plan can have an earlier close decided first. */
     void decided(Order order, List<PlanStep.Wait> waits) {
+        watch(order);
         Map<Long, Map<String, Long>> waiting = waitingBeside(order.key());
         if (waiting.isEmpty()) {
             return;
@@ -92,22 +105,26 @@ final class YieldingCloses {
                 scheduler.later(order, scheduler.workOf(order), LOOK_NS);
             }
         } else if (waits.stream().noneMatch(wait -> wait.reason() == PlanStep.Reason.CLOSE_LEAVING)
-                && waiting.remove(order.number()) != null
-                && waiting.isEmpty()) {
-            wantedByVenue.remove(order.key().withoutId());
+                && waiting.remove(order.number()) != null) {
+            sleeping.wakeBeside(order);
+            if (waiting.isEmpty()) {
+                wantedByVenue.remove(order.key().withoutId());
+            }
         }
     }
 
     /** The most that an ordinary order may plan for the book. It has no bound while the order can wait for closes to leave. */
     long mostBeside(Taker taker, Book book) {
+        long room = room(taker.key(), taker.terms(), book);
+        if (room >= taker.terms().size()) {
+            return Long.MAX_VALUE;
+        }
         List<Child> closing = Closable.children(proposals.ledger(), taker.key(), taker.side(), book.venue());
-        return closing.isEmpty()
-                        || (taker.time().waitNs() > 0
-                                && closing.stream()
-                                        .allMatch(child ->
-                                                liquidity.gateway(child).waitedNs(child.id()) < Gateway.STUCK_NS))
+        return taker.time().waitNs() > 0
+                        && closing.stream()
+                                .allMatch(child -> liquidity.gateway(child).waitedNs(child.id()) < Gateway.STUCK_NS)
                 ? Long.MAX_VALUE
-                : room(taker.key(), taker.terms(), book);
+                : room;
     }
 
     /** What a close may still send to each venue, after the orders that wait. A size is negative where it must withdraw. */
@@ -125,14 +142,16 @@ final class YieldingCloses {
     /** Cancels a close's resting children where a bust, an adjustment or another order has left too little to close. */
     void withdrawExcess(Order order) {
         if (order.terms().options().reduceOnly()) {
-            Map<String, Long> left = left(order.key(), order.terms());
-            order.unsettledChildren().stream()
-                    .filter(child -> child.intent().resting()
-                            && !child.state().ended()
-                            && left.getOrDefault(child.venue(), 0L) < 0)
-                    .filter(child -> !liquidity.gateway(child).cancelling(child.id()))
-                    .forEach(child -> liquidity.gateway(child).cancel(child.id()));
+            withdraw(order, left(order.key(), order.terms()));
         }
+    }
+
+    private void withdraw(Order close, Map<String, Long> left) {
+        close.unsettledChildren().stream()
+                .filter(child ->
+                        child.intent().resting() && !child.state().ended() && left.getOrDefault(child.venue(), 0L) < 0)
+                .filter(child -> !liquidity.gateway(child).cancelling(child.id()))
+                .forEach(child -> liquidity.gateway(child).cancel(child.id()));
     }
 
     private Map<Long, Map<String, Long>> waitingBeside(OrderKey key) {
