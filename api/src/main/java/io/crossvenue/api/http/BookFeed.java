@@ -18,13 +18,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
 
 /**
  * The books that a router's streams follow. One API thread reads and encodes each of them, however many readers it has, and hands
- * the bytes to each thread that has a reader. It reads at a bounded pace, so more books mean older ones, and never more work.
+ * the bytes to each thread that has a reader. It reads at a bounded pace, and admits no more books than it can read in a second.
  */
 final class BookFeed {
+    /** As many reads as the pace allows in a second. */
     static final int TOPICS_MAX = 2_000;
+
     static final int OF_TRADER_MAX = 500;
 
     private static final long EVERY_NS = 100 * Time.MILLIS;
@@ -52,7 +56,11 @@ final class BookFeed {
     private boolean ticking;
 
     /** One view of one book. */
-    record Topic(String contract, Outcome outcome, int depth) {}
+    record Topic(String contract, Outcome outcome, int depth) {
+        int reads() {
+            return 1 + depth / LEVELS_PER_READ;
+        }
+    }
 
     private static final class Followed {
         final Topic topic;
@@ -75,20 +83,24 @@ final class BookFeed {
     /** Any thread may call it. Returns what gives the room back, or throws a {@link Refusal}. */
     synchronized Runnable admit(String trader, Set<Topic> topics) {
         Map<Topic, Integer> own = streamsByTrader.computeIfAbsent(trader, name -> new HashMap<>());
-        if (sizeWith(own, topics) > OF_TRADER_MAX) {
+        if (sumWith(own, topics, topic -> 1) > OF_TRADER_MAX) {
             throw new Refusal(
                     RefusalCode.TOO_MANY, "a trader may follow at most " + OF_TRADER_MAX + " books on one router");
-        } else if (sizeWith(streams, topics) > TOPICS_MAX) {
+        } else if (sumWith(streams, topics, Topic::reads) > TOPICS_MAX) {
             throw new Refusal(
-                    RefusalCode.NO_CAPACITY, "this router is at its limit of " + TOPICS_MAX + " followed books");
+                    RefusalCode.NO_CAPACITY,
+                    "this router is at its limit of " + TOPICS_MAX
+                            + " followed books, of which a deep one counts once more for each " + LEVELS_PER_READ
+                            + " levels");
         }
         count(own, topics, 1);
         return () -> count(own, topics, -1);
     }
 
-    private static long sizeWith(Map<Topic, Integer> counts, Set<Topic> topics) {
-        return counts.size()
-                + topics.stream().filter(topic -> !counts.containsKey(topic)).count();
+    private static int sumWith(Map<Topic, Integer> counts, Set<Topic> topics, ToIntFunction<Topic> weight) {
+        return Stream.concat(counts.keySet().stream(), topics.stream().filter(topic -> !counts.containsKey(topic)))
+                .mapToInt(weight)
+                .sum();
     }
 
     private synchronized void count(Map<Topic, Integer> own, Set<Topic> topics, int change) {
@@ -143,7 +155,7 @@ final class BookFeed {
             }
             resting.remove(book);
             book.dueNs = nowNs + EVERY_NS;
-            reads += 1 + book.topic.depth / LEVELS_PER_READ;
+            reads += book.topic.reads();
             read(book);
         }
         tickSoon();

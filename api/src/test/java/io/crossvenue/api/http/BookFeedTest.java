@@ -17,9 +17,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The feed on virtual time, with books that never change. */
 class BookFeedTest {
@@ -30,17 +29,15 @@ class BookFeedTest {
     private final BookFeed feed = new BookFeed(new ApiThread(loop, front, host.newRandom()));
     private int sent;
 
-    @Test
-    @ExpectedToFail(
-            value = "BookFeed.admit counts a deep book as one, and its pace counts it as three",
-            withExceptions = MultipleFailuresError.class)
-    void aBookComesAboutOnceASecondBesideAsManyDeepOnesAsAreLetIn() {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 49, 50, 99, 100})
+    void aBookComesAboutOnceASecondBesideAsManyDeepOnesAsAreLetIn(int depth) {
         front.onBook = () -> CompletableFuture.completedFuture(new MergedBook(List.of(), List.of(), List.of()));
         follow("plain", new BookFeed.Topic("C0", Outcome.YES, 10), countingThread());
         BookReaders others = new BookReaders(loop, feed);
         assertThatExceptionOfType(Refusal.class)
                 .isThrownBy(() -> IntStream.rangeClosed(1, BookFeed.TOPICS_MAX)
-                        .forEach(n -> follow("T" + n % 4, new BookFeed.Topic("C" + n, Outcome.YES, 100), others)));
+                        .forEach(n -> follow("T" + n % 4, new BookFeed.Topic("C" + n, Outcome.YES, depth), others)));
 
         world.runFor(Duration.ofSeconds(20));
 
