@@ -23,7 +23,10 @@ public final class FirstRefusals {
     /** Bits of a fingerprint in the high half, and milliseconds in the low. Most leaders never see a flood, so it starts empty. */
     private long[] slots = {};
 
+    /** Of this flood's refusals. */
     private double overdueShare;
+
+    private long lastNs;
 
     /** A repeat is overdue if its id was first refused this long ago. */
     public FirstRefusals(long overdueMillis) {
@@ -32,6 +35,10 @@ public final class FirstRefusals {
 
     /** Notes a refusal, and returns whether it is of an overdue repeat. */
     public boolean note(long fingerprint, long nowNs) {
+        if (nowNs - lastNs >= OrderQueue.CALM_NS) {
+            overdueShare = 0;
+        }
+        lastNs = nowNs;
         boolean overdue = millisSinceFirst(fingerprint, nowNs) >= overdueMillis;
         overdueShare += WEIGHT * ((overdue ? 1 : 0) - overdueShare);
         return overdue;

@@ -1,5 +1,6 @@
 package io.crossvenue.router.shard.leader;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.cancel.DismissedIds;
@@ -7,19 +8,15 @@ import io.crossvenue.core.order.OrderKey;
 import java.time.Duration;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 class FirstRefusalsTest {
     private final FirstRefusals refusals = new FirstRefusals(1_000);
 
     @Test
-    @ExpectedToFail(
-            value = "the overdue share falls only with further refusals, never with time",
-            withExceptions = MultipleFailuresError.class)
     void aFloodWithNoRepeatsIsNotJudgedByAnEarlierFloodsRepeats() {
         refuse(0, 500, 0);
         refuse(0, 500, 2);
+        assertThat(refusals.overdueAreCommon()).isTrue();
 
         refuse(1_000, 1_050, 22);
 
