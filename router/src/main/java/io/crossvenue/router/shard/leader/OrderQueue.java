@@ -78,6 +78,7 @@ public final class OrderQueue<T> {
     private String rushContract = "";
     private boolean rushGoesNext;
     private int sliceLeft = SLICE;
+    private long firstOfferNs;
     private long floodUntilNs;
     private long backlogBeganNs;
     private long backlogMayLastNs = BACKLOG_MAX_NS;
@@ -120,6 +121,7 @@ public final class OrderQueue<T> {
 
     public void offer(String trader, String contract, T order) {
         long nowNs = time.nowNs();
+        firstOfferNs = offered == 0 ? nowNs : firstOfferNs;
         shares.count(trader, nowNs);
         if (nowNs - periodBeganNs >= PERIOD_NS) {
             periodBeganNs = nowNs;
@@ -196,10 +198,24 @@ public final class OrderQueue<T> {
     /** Once a rush has lasted for as long as an order may wait, no more may queue than will be let in before then. */
     private long borneInRush(long nowNs) {
         long most = (long) BURSTS_IN_A_RUSH * limits.burst();
-        long waitMaxNs = limits.waitMaxMillis() * Time.MILLIS;
-        return nowNs - backlogBeganNs <= waitMaxNs
-                ? most
-                : Math.min(most, admittedLastPeriod * (waitMaxNs / PERIOD_NS - 1));
+        return nowNs - backlogBeganNs <= waitMaxNs() ? most : Math.min(most, admittedInTime());
+    }
+
+    /** The longest queue whose last order would not time out, at the present pace. */
+    private long admittedInTime() {
+        return admittedLastPeriod * (waitMaxNs() / PERIOD_NS - 1);
+    }
+
+    private long waitMaxNs() {
+        return limits.waitMaxMillis() * Time.MILLIS;
+    }
+
+    /**
+     * Most of an outage's backlog waits in the clients, which send an order for each that is answered. Its pace is then the
+     * leader's own, and shows no flood.
+     */
+    private boolean keepsUpWithInherited() {
+        return backlogBeganNs - firstOfferNs <= waitMaxNs() && size() < Math.min(limits.backlog(), admittedInTime());
     }
 
     private boolean backlogIsFlood(long nowNs) {
@@ -208,7 +224,7 @@ public final class OrderQueue<T> {
                 : Math.max(admittedLastPeriod, isRush() ? borneInRush(nowNs) : 0);
         long atOnce = Math.max(limits.burst(), borne);
         long atUsualPace = limits.usualPerSec() * ((nowNs - countBeganNs) / Time.MILLIS) / 1_000;
-        boolean tooFast = offered - offeredBeforeCount >= atOnce + atUsualPace;
+        boolean tooFast = offered - offeredBeforeCount >= atOnce + atUsualPace && !keepsUpWithInherited();
         return (tooFast && size() >= Math.max(limits.burst() / SEEN_OF_BURST, borne))
                 || (backlogIsStuck(nowNs) && size() >= atOnce);
     }
@@ -248,7 +264,7 @@ public final class OrderQueue<T> {
     private void drain() {
         while (size() > 0) {
             long nowNs = time.nowNs();
-            if (nowNs - nextQueue().first().sinceNs > limits.waitMaxMillis() * Time.MILLIS) {
+            if (nowNs - nextQueue().first().sinceNs > waitMaxNs()) {
                 outcomes.timeOut(removeNext().order);
             } else if (sliceLeft == 0) {
                 return;

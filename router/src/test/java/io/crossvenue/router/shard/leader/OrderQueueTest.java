@@ -11,7 +11,8 @@ import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OrderQueueTest implements Time, OrderQueue.Outcomes<Integer> {
     private static final QueueLimits LIMITS = QueueLimits.DEFAULT;
@@ -161,7 +162,6 @@ class OrderQueueTest implements Time, OrderQueue.Outcomes<Integer> {
 
     /** Most of it waits in the clients, which send an order or a repeat for each that the leader takes. */
     @Test
-    @ExpectedToFail(value = "journal/power-cut.md", withExceptions = AssertionError.class)
     void aLongOutagesBacklogIsNoFloodWhileTheLeaderKeepsUpWithIt() {
         offer(3_000);
         run(1_000, 10, OrderQueue.SLICE);
@@ -180,8 +180,27 @@ class OrderQueueTest implements Time, OrderQueue.Outcomes<Integer> {
     @Test
     void aNewLeaderKeepsNoStandingQueue() {
         offer(3_000);
+        run((int) (OrderQueue.BACKLOG_MAX_NS / MILLIS / 10) + 2, 10, OrderQueue.SLICE);
+
+        assertThat(timedOut).isEmpty();
+        assertThat(waiting()).isLessThanOrEqualTo(LIMITS.inFlood());
+    }
+
+    @Test
+    void aStandingQueueThatALeaderDidNotInheritIsCutSooner() {
+        run(400, 10, 1);
+        offer(3_000);
         run(400, 10, OrderQueue.SLICE);
 
+        assertThat(waiting()).isLessThanOrEqualTo(LIMITS.inFlood());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3, 10})
+    void aFloodThatMeetsANewLeaderIsCutBeforeAnOrderTimesOut(int timesItsPace) {
+        run(500, 10, timesItsPace * OrderQueue.SLICE);
+
+        assertThat(timedOut).isEmpty();
         assertThat(waiting()).isLessThanOrEqualTo(LIMITS.inFlood());
     }
 
