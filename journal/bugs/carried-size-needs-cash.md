@@ -8,8 +8,8 @@
 
 **Fix.** Carried size counts as closable on every venue. One that does not hold it rejects the child.
 
-A model-run tester of prices then showed that an order of one round filled nothing, time after time. Such an order now counts on carried size only if no venue is sure to take all of it. So it can still pass over the venue that holds the size.
+A model-run tester of prices then showed that an order of one round filled nothing, time after time. Counting on carried size only if no venue was sure to take the order mended that, but passed over the venue that held the size again. Only a reject tells the two cases apart. So such an order now goes to the best price too, and a round that ends in this reject does not count as its one.
 
 **Cost.** A venue that is out of cash gets some children that it rejects, until the size has been booked with `adjust --carried`. After a reject, half of the child goes to the next best price.
 
-**Test.** `VenueCashTest.closingSizeThatWasCarriedOverWithNoVenueNeedsNoCash`.
+**Test.** `VenueCashTest.closingSizeThatWasCarriedOverWithNoVenueNeedsNoCash`, and the three tests of an order of one round beside it.

@@ -31,8 +31,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 class VenueCashTest {
     private final TestShard shard = new TestShard(Finality.ORDERED);
@@ -77,22 +75,32 @@ class VenueCashTest {
         assertThat(sent(shard.buy(TimeInForce.IOC))).containsExactlyInAnyOrder("A 50", "B 50");
     }
 
-    @ParameterizedTest
-    @CsvSource({"100, 500, B 20", "0, 500, A 20", "100, 1, A 20"})
-    void anOrderOfOneRoundCountsOnCarriedSizeOnlyIfNoVenueIsSureToTakeIt(long dollarsOnB, long shownOnB, String child) {
+    @Test
+    void anOrderOfOneRoundGoesOnIfTheVenueDoesNotHoldTheCarriedSize() {
         carryAShortAndSpendAllOnA();
-        fund("B", dollarsOnB);
-        shard.b.asks(5_000, shownOnB);
         Terms terms = terms(Side.BUY, 20, 5_200, TimeInForce.IOC);
+        shard.submit(terms.with(terms.options().withWorkForMillis(0)));
+        for (int rejected = 0; rejected < shard.a.orders.size(); rejected++) {
+            shard.waitMillis(5);
+            rejectOnA();
+        }
 
-        assertThat(sent(shard.submit(terms.with(terms.options().withWorkForMillis(0)))))
-                .containsExactly(child);
+        assertThat(shard.a.orders).hasSizeBetween(1, 4);
+        assertThat(shard.b.orders.stream().mapToLong(VenueOrder::sizeHundredths).sum())
+                .isEqualTo(20_00);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "carried size has no venue, so no venue is sure to take it",
-            withExceptions = MultipleFailuresError.class)
+    void withNoCarriedSizeItEndsAtAReject() {
+        Terms terms = terms(Side.BUY, 20, 5_200, TimeInForce.IOC);
+        long order = shard.submit(terms.with(terms.options().withWorkForMillis(0)));
+        rejectOnA();
+
+        assertThat(sent(order)).containsExactly("A 20");
+        assertThat(shard.order(order).stop()).isEqualTo(Stop.TIME_UP);
+    }
+
+    @Test
     void anOrderOfOneRoundClosesCarriedSizeAtTheBestPrice() {
         carryAShortAndSpendAllOnA();
         fund("B", 100);

@@ -12,7 +12,6 @@ import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;
-import io.crossvenue.core.plan.Offer;
 import io.crossvenue.core.position.DeskHolding;
 import io.crossvenue.core.position.Positions;
 import io.crossvenue.core.venue.VenueReport;
@@ -33,8 +32,7 @@ public final class ChildCosts {
             return size;
         }
         Side side = terms.yesSide();
-        long carried = carried(book, side);
-        long closable = closable(book, side, carried > 0 && mayRiskAReject(book, terms, size) ? carried : 0);
+        long closable = closable(book, side);
         if (covered(book, side, price, size, closable)) {
             return size;
         }
@@ -47,23 +45,10 @@ public final class ChildCosts {
         return steps * step;
     }
 
-    /** An order of one round gets no second try, so it prefers a venue that is sure to take it. */
-    private boolean mayRiskAReject(Book book, Terms terms, long size) {
-        Side side = terms.yesSide();
-        return terms.options().workForMillis() != 0
-                || liquidity.books(book.contract(), terms).stream()
-                        .filter(other -> liquidity.ready(other) && showsAllOf(other, terms))
-                        .noneMatch(other ->
-                                covered(other, side, other.bestPrice(side.opposite()), size, closable(other, side, 0)));
-    }
-
-    private boolean showsAllOf(Book book, Terms terms) {
-        Offer offer = Offer.of(
-                book,
-                liquidity.rules(book),
-                new Offer.Want(terms, terms.size(), terms.yesLimit(), 0),
-                (price, shown) -> shown);
-        return offer != null && offer.size() == terms.size();
+    /** Whether the venue may have rejected the child only because it does not hold the carried size that the child was to close. */
+    public boolean missedCarriedSize(Order order, Child child) {
+        return child.reason().equals(VenueReport.Found.NO_FUNDS)
+                && carried(order.key().contract(), order.terms().yesSide()) > 0;
     }
 
     private boolean covered(Book book, Side side, int price, long size, long closable) {
@@ -106,7 +91,7 @@ public final class ChildCosts {
                 : Math.max(
                         0,
                         stakeMicros(book, own.side(), own.price(), size)
-                                - returnedMicros(size, closable(book, own.side(), carried(book, own.side()))));
+                                - returnedMicros(size, closable(book, own.side())));
     }
 
     /** The cost with the fee, if the child closes nothing. */
@@ -125,18 +110,20 @@ public final class ChildCosts {
      * The most that a child may close there. Carried size may be on any venue, and each venue has its own rule for resting
      * children that close the same position, so the venue's reject decides both.
      */
-    private long closable(Book book, Side side, long carried) {
-        return Math.max(0, carried - side.cost(proposals.ledger().positions().onVenue(book.contract(), book.venue())));
+    private long closable(Book book, Side side) {
+        return Math.max(
+                0,
+                carried(book.contract(), side)
+                        - side.cost(proposals.ledger().positions().onVenue(book.contract(), book.venue())));
     }
 
-    private long carried(Book book, Side side) {
+    private long carried(String contract, Side side) {
         Positions positions = proposals.ledger().positions();
         long size = 0;
-        DeskHolding holding = positions.in(book.contract());
+        DeskHolding holding = positions.in(contract);
         if (holding.anyCarried()) {
             for (String trader : holding.traders()) {
-                size += Math.max(
-                        0, -side.cost(positions.of(trader, book.contract()).carried()));
+                size += Math.max(0, -side.cost(positions.of(trader, contract).carried()));
             }
         }
         return size;

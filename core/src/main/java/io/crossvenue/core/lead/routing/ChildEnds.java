@@ -76,6 +76,8 @@ public record ChildEnds(
         if (order.stop() != null) {
             return;
         }
+        work.roundOwed |=
+                order.terms().options().workForMillis() == 0 && liquidity.costs.missedCarriedSize(order, child);
         boolean fellShort = !child.intent().resting() && child.state() == ChildState.CANCELLED;
         long cost =
                 order.terms().yesSide().cost(Liquidity.ownChild(order, child).price());

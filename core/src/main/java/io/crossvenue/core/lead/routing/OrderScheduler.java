@@ -88,6 +88,7 @@ public final class OrderScheduler {
 
     /** Call it after each decision. It drops an alarm that the decision did not ask for again. */
     void decided(OrderWork work) {
+        work.roundOwed = false;
         if (!work.alarmWanted && work.dueNs != OrderWork.NEVER) {
             work.dueNs = OrderWork.NEVER;
             work.alarm.cancel();

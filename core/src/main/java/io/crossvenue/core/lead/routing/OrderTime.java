@@ -42,6 +42,11 @@ record OrderTime(long leftNs, long waitNs, long keptNs, long sendForNs) {
         return new OrderTime(leftNs, leftNs - keptNs, keptNs, sendForNs);
     }
 
+    /** With time to send children now, and none to wait. */
+    OrderTime withAnotherRound() {
+        return new OrderTime(1, 0, 0, sendForNs);
+    }
+
     /**
      * How long the order may wait for colleagues to step aside. Near its end that is still half of its time, since the
      * size behind them may be all that there is.

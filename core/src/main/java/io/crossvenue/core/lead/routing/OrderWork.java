@@ -21,6 +21,9 @@ public final class OrderWork {
     /** In the round that shares the submit's entry: the plan from which its explanation was made. */
     @Nullable
     TakingPlan arrival;
+    /** Only a venue's reject shows that it lacks carried size, so the round that finds this out does not count as an order's one. */
+    boolean roundOwed;
+
     /** Set while the order waits for size, or has gone to a far venue for it. */
     @Nullable
     RunningPrice market;
@@ -91,6 +94,7 @@ public final class OrderWork {
         long ageNs = order.terms().immediate()
                 ? time.nowNs() - beganNs
                 : Math.max(0, time.wallMicros() - order.createdAtMicros()) * 1_000;
-        return OrderTime.of(order.terms(), order.createdAtMicros(), ageNs, arrival != null);
+        OrderTime left = OrderTime.of(order.terms(), order.createdAtMicros(), ageNs, arrival != null);
+        return roundOwed ? left.withAnotherRound() : left;
     }
 }
