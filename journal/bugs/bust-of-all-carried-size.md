@@ -6,8 +6,8 @@
 
 **Cause.** A position with no carried size left had no stake for it, and so no results.
 
-**Fix.** A position that has ever carried size keeps that stake.
+**Fix.** A position that has ever carried size keeps that stake. A model-run tester of upgrades showed that this missed a contract which had already retired, and so had no venues to note. Such a position is now marked too.
 
 **Cost.** None.
 
-**Test.** `BooksTest.theBustOfAllCarriedSizeLeavesItsPayoutOnItsDay`.
+**Test.** `BooksTest.theBustOfAllCarriedSizeLeavesItsPayoutOnItsDay`, `theBustOfCarriedSizeThatAnEarlierReleaseRetiredLeavesItsPayoutOnItsDay` and `bustsOfCarriedFillsThatHadOffsetEachOtherChangeNoDayOfARetiredContract`.

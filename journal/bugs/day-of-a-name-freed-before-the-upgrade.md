@@ -8,6 +8,8 @@
 
 **Fix.** It begins at the last retirement in the desk's history whose name has been freed.
 
-**Cost.** None.
+A model-run tester of upgrades then showed the same for the day of a late bust, which 0.5.0 had booked between the retirement and the freeing. Starting the mark at the last freeing would refuse nearly every day up to the upgrade. So `FreedBookings` takes the last alert of a correction that may be of a freed contract.
 
-**Test.** `BooksTest.noSpanMayReachWhatAnEarlierReleaseBookedUnderAFreedName`.
+**Cost.** Where history is abridged or over 100 corrections have followed, a span that was whole may be refused.
+
+**Test.** `BooksTest.noSpanMayReachWhatAnEarlierReleaseBookedUnderAFreedName`, `noSpanMayReachALateBustUnderANameThatAnEarlierReleaseFreed` and the two after it.

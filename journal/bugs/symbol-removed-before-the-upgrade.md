@@ -6,8 +6,10 @@
 
 **Cause.** Shards remember removed symbols only since the upgrade. The fix for replaced symbols brought this in.
 
-**Fix.** With no such record, the last symbol in the desk's history may return, or the contract's own name if that has none.
+**Fix.** With no such record, a symbol may return if the desk's history shows for sure that it was the last, or if the contract's last kept fill on that venue had it.
 
-**Cost.** A symbol that only an abridged upload named still needs the size adjusted out and in.
+The first fix fell back on the contract's own name, and believed a symbol that an abridged upload may have replaced. A model-run tester of upgrades got a wrong symbol accepted that way, and a close then opened a short.
 
-**Test.** `BooksTest.aSymbolThatWasRemovedBeforeTheUpgradeCanReturn`.
+**Cost.** Such an edit searches the archive. If neither the history nor a kept order has the symbol, the size must be adjusted out and in.
+
+**Test.** `BooksTest` has the history's cases, and `RemovedSymbolTest` opens a folder that 0.5.0 wrote.

@@ -16,7 +16,12 @@
 Giving each contract a stored identity would make this exact with no history. But the contracts of released folders have none, so the repair would need both ways.
 
 **Cost.** History keeps only the count of a large change once it is 64 revisions old. So a restored shard may not learn the last result of a contract that both retired and was freed after its backup, which takes a backup older than `retentionDays`. The alert then names that contract. It also names a lost adjustment whose id was booked again or whose contract both branches have freed, with its terms, and a lost correction of a result on which the contract has since retired. Those are left to an operator. Putting such an adjustment back under a new id would double it on a shard where its contract has retired.
-If shard 0 frees a name before the repair, a lost undo on that contract comes back with its size and cash, but with no cost. The alert names the contract, and `DeskRepairTest` has a marked test. `soTheyDoIfShard0HasFreedNamesSinceItsRestore` passes seeds 1 to 12, but fails 13 of the first 100, from seed 15 on. In all 13, the sizes and the total cash and fees were right at the failing cut.
-The repair cannot mend that: freeing a name forgets its positions, and the desk never had their fills. A fix must keep a restored shard 0 from freeing names until it has compared its desk with every shard's.
 
-**Test.** `RandomRepairsTest` cuts random histories of every kind of change at every point, and fails if a kind is not drawn. `DeskRepairTest` has the clashes.
+**Between the restore and the repair.** A reused id still took a lost adjustment out of a shard that had lost nothing. A freed name lost an undo's cost, or a whole adjustment, and a retirement paid a result that had been corrected. No repair can mend those, since freeing a name forgets its positions.
+So after a start with no witness, shard 0 saves no adjustment, retirement or free name until its desk has all that every other shard's has (`DeskRepair.mustPrecede`). Those get 503 while a shard is down after such a start. They wait for no venue, and a failover costs nothing.
+
+The random test of freed names had failed 13 of its first 100 seeds. Most of those had another cause: a position dropped its list of trades when it retired, so an undo gave another cost before the retirement than after it. The list now stays until the name is freed.
+
+**What is left.** Shard 0 cannot wait for every router. If all shards have lost a change, and a cut-off router's copy brings it back after the id was reused or the name freed, the alert names it, and an undo comes back without its cost. That fails 3 of 100 seeds of `soTheyDoIfACopyTurnsUpAfterShard0HasFreedNames`, which runs 12. `DeskRepairTest` has a marked test.
+
+**Test.** `RandomRepairsTest` cuts random histories of every kind of change at every point, and fails if a kind is not drawn. `DeskRepairTest` has the clashes, and `DeskForkTest` restores shard 0 while another shard is away.

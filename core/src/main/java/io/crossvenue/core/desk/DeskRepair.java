@@ -56,6 +56,18 @@ public final class DeskRepair {
     }
 
     /**
+     * Whether a restored shard 0 must be repaired before it saves this change. No repair can free an adjustment's id, take back what
+     * a retirement has paid, or recall the positions of a freed name.
+     */
+    public static boolean mustPrecede(DeskChange change) {
+        return DeskChanges.each(change, DeskChange.Repaired.class).findAny().isEmpty()
+                && DeskChanges.each(change, DeskChange.class)
+                        .anyMatch(part -> part instanceof DeskChange.Adjust
+                                || part instanceof DeskChange.Retire
+                                || part instanceof DeskChange.FreeNames);
+    }
+
+    /**
      * Mends a fork while shard 0 is away, so that keys can be checked and orders cancelled. Both branches give way to the
      * result, which is the same whoever works it out. To shard 0 it is one more lost branch, which it repairs on its return.
      */

@@ -1,9 +1,10 @@
 package io.crossvenue.core.desk;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What the desk's history still tells of things that 0.5.0 did to contracts, and of which shards kept no record. */
@@ -12,15 +13,38 @@ public final class PastContracts {
 
     private PastContracts() {}
 
-    /** The last symbol that the contract had on the venue. Null if the history names none. */
+    /** The last symbol that the contract had on a venue where it now has none. Null unless the history shows that for sure. */
     public static @Nullable String lastSymbol(Desk desk, String name, String venue) {
-        return desk.history().stream()
-                .flatMap(revision -> DeskChanges.each(revision.change(), DeskChange.PutContracts.class))
-                .flatMap(put -> put.contracts().stream())
-                .filter(contract -> contract.name().equals(name))
-                .flatMap(contract -> Stream.ofNullable(contract.symbolOn(venue)))
-                .reduce((earlier, later) -> later)
-                .orElse(null);
+        List<Revision> history = desk.history();
+        boolean removalSeen = false;
+        for (int i = history.size() - 1; i >= 0; i--) {
+            RevisionSpan edit = new RevisionSpan(List.of(history.get(i)), true);
+            Optional<Contract> named = edit.each(DeskChange.PutContracts.class)
+                    .flatMap(put -> put.contracts().stream())
+                    .filter(contract -> contract.name().equals(name))
+                    .reduce((earlier, later) -> later);
+            String symbol = named.map(contract -> contract.symbolOn(venue)).orElse(null);
+            boolean abridged = !edit.tellsAll(DeskChange.PutContracts::new);
+            if (symbol != null || (abridged && removalSeen)) {
+                return desk.past().hasEveryEditAfter(history.get(i).number()) ? symbol : null;
+            }
+            removalSeen |= abridged || named.isPresent();
+        }
+        return null;
+    }
+
+    /** The last time at which such a name may have been freed; 0 if none has. */
+    public static long lastFreedMicros(Desk desk, Predicate<String> names) {
+        List<Revision> history = desk.history();
+        for (int i = history.size() - 1; i >= 0; i--) {
+            RevisionSpan edit = new RevisionSpan(List.of(history.get(i)), true);
+            if (!edit.tellsAll(DeskChange.FreeNames::new)
+                    || edit.names(DeskChange.FreeNames.class, name -> name).stream()
+                            .anyMatch(names)) {
+                return history.get(i).atMicros();
+            }
+        }
+        return 0;
     }
 
     /** When the last contract retired whose name has since been freed; 0 if none has. */

@@ -4,6 +4,7 @@ import io.crossvenue.core.order.Note;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * A shard's alerts, oldest first: the last hundred of each kind, so that a noisy venue cannot hide a bust or a settlement.
@@ -11,7 +12,7 @@ import java.util.List;
  * @param kinds one for each alert. Releases before 0.5.0 stored none.
  */
 record KeptAlerts(List<Note> notes, List<AlertKind> kinds) {
-    private static final int EACH_KIND_MAX = 100;
+    static final int EACH_KIND_MAX = 100;
 
     KeptAlerts {
         kinds = kinds.isEmpty() ? Collections.nCopies(notes.size(), AlertKind.OTHER) : kinds;
@@ -29,5 +30,12 @@ record KeptAlerts(List<Note> notes, List<AlertKind> kinds) {
         newNotes.add(alert);
         newKinds.add(kind);
         return new KeptAlerts(List.copyOf(newNotes), List.copyOf(newKinds));
+    }
+
+    List<Note> of(AlertKind kind) {
+        return IntStream.range(0, notes.size())
+                .filter(place -> kinds.get(place) == kind)
+                .mapToObj(notes::get)
+                .toList();
     }
 }

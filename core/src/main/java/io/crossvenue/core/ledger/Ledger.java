@@ -307,7 +307,7 @@ public final class Ledger {
             tombstoneReplay.end();
         }
         if (next.atLeast(LedgerRules.FROM_0_6) && !rules.atLeast(LedgerRules.FROM_0_6)) {
-            positions.keepRecords(desk(), version, atMicros);
+            positions.keepRecords(desk(), version, atMicros, FreedBookings.lastMicros(desk(), alerts));
         }
         rules = next;
         return true;

@@ -136,7 +136,7 @@ final class PositionTable {
             if (records && figures.unpaid().isPresent()) {
                 unpaid.add(trader);
             } else {
-                change(trader, keptAs, kept -> kept.hasTraded() ? kept : last.retiredWith(results));
+                change(trader, keptAs, kept -> kept.hasTraded() ? kept : last);
                 addToTotal(trader, RetiredTotal.of(figures));
                 change(trader, contract, TraderPosition::onlyOpenOrders);
             }

@@ -4,7 +4,6 @@ import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Adjustment;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Desk;
-import io.crossvenue.core.desk.PastContracts;
 import io.crossvenue.core.desk.Resolution;
 import io.crossvenue.core.desk.Retired;
 import io.crossvenue.core.desk.SortedRows;
@@ -82,12 +81,16 @@ public final class Positions {
                 recordsSinceMicros, tradedMicros, tradedVersion, adjustmentCount, forgottenMicros);
     }
 
-    /** From now on each booking records what was held before it, and no unpaid size retires. */
-    public void keepRecords(Desk desk, long version, long atMicros) {
+    /**
+     * From now on each booking records what was held before it, and no unpaid size retires.
+     *
+     * @param freedMicros nothing later was booked under a name that has been freed
+     */
+    public void keepRecords(Desk desk, long version, long atMicros, long freedMicros) {
         tradedVersion = version;
         recordsSinceMicros = Math.max(1, atMicros);
         table.keepRecords();
-        forgottenMicros = PastContracts.lastFreedRetirementMicros(desk);
+        forgottenMicros = freedMicros;
         desk.ends().retired().forEach(retired -> table.reviveUnpaid(retired.contract(), retired.results()));
         for (String contract : contracts()) {
             if (in(contract).totals().anyCarried()) {
@@ -237,14 +240,17 @@ public final class Positions {
     }
 
     private static TraderPosition plusCarried(TraderPosition position, long size, String name, Desk desk) {
+        if (position.carried() == 0 && size == 0) {
+            return position;
+        }
         Contract contract = desk.contract(name);
-        TraderPosition next = position.plusCarried(size);
-        return contract == null || next.carried() == 0
-                ? next
-                : next.perhapsCarriedOn(desk.venues().stream()
+        List<String> venues = contract == null
+                ? TraderPosition.UNLISTED
+                : desk.venues().stream()
                         .map(VenueTerms::name)
                         .filter(venue -> contract.on(venue) != null)
-                        .toList());
+                        .toList();
+        return position.perhapsCarriedOn(venues).plusCarried(size);
     }
 
     public void endCarrying() {

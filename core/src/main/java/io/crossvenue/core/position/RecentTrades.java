@@ -41,10 +41,6 @@ record RecentTrades(long first, int count, List<Cost> before, byte[] packed) {
         return first + count;
     }
 
-    RecentTrades emptied() {
-        return new RecentTrades(next(), 0, NONE.before, NONE.packed);
-    }
-
     /** Books the posting of this part, and brings the costs up to date. */
     RecentTrades after(Posting posting, int part, List<Cost> costs) {
         if (posting.was() == null) {

@@ -5,10 +5,10 @@ import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.PastContracts;
 import io.crossvenue.core.money.Sizes;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What ties a contract to the symbols that it has or had: size that is held under them, and fills that may yet be busted.
@@ -25,9 +25,9 @@ public record SymbolUse(Positions positions, RemovedSymbols removed, Desk desk, 
                 .findFirst();
     }
 
-    /** Names an unpaid position or a recent fill on the venue that is not of this symbol. Empty if there is none. */
+    /** Names an unpaid position or a recent fill on the venue that may not be of this symbol. Empty if there is none. */
     public Optional<String> otherThan(String symbol, String venue) {
-        String last = contract.on(venue) == null ? removed.of(contract.name(), venue) : contract.symbolOn(venue);
+        String last = recordedOn(venue);
         if (symbol.equals(last) || desk.ends().resolution(contract.name()).on(venue) != null) {
             return Optional.empty();
         }
@@ -37,7 +37,12 @@ public record SymbolUse(Positions positions, RemovedSymbols removed, Desk desk, 
                 .map(trader -> trader + " holds " + Sizes.text(held(trader, venue, last != null)) + " on " + venue)
                 .findFirst()
                 .or(() -> filledOn(venue::equals))
-                .filter(use -> last != null || !symbol.equals(removedBeforeTheUpgrade(venue)));
+                .filter(use -> last != null || !symbol.equals(PastContracts.lastSymbol(desk, contract.name(), venue)));
+    }
+
+    /** The venue's last symbol. Null if it had none, or if a release up to 0.5.0 removed it. */
+    public @Nullable String recordedOn(String venue) {
+        return contract.on(venue) == null ? removed.of(contract.name(), venue) : contract.symbolOn(venue);
     }
 
     /** Size that was booked by hand on a venue that never had a symbol is waiting for its first, and does not count. */
@@ -52,10 +57,6 @@ public record SymbolUse(Positions positions, RemovedSymbols removed, Desk desk, 
             return size;
         }
         return position.carriedOn().contains(venue) ? position.carried() : 0;
-    }
-
-    private String removedBeforeTheUpgrade(String venue) {
-        return Objects.requireNonNullElse(PastContracts.lastSymbol(desk, contract.name(), venue), contract.name());
     }
 
     private Stream<String> traders() {

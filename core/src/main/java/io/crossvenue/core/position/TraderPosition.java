@@ -29,6 +29,8 @@ public record TraderPosition(
         List<String> carriedOn,
         RecentTrades recent) {
     static final TraderPosition NONE = new TraderPosition(Cost.NONE, List.of(), 0, OpenSizes.NONE);
+    /** In place of {@link #carriedOn}'s venues, if the contract had left the desk before they could be noted. */
+    static final List<String> UNLISTED = List.of("");
 
     TraderPosition(Cost cost, List<Part> parts, long carried, OpenSizes ordered) {
         this(cost, parts, carried, ordered, 0, List.of(), RecentTrades.NONE);
@@ -128,7 +130,7 @@ public record TraderPosition(
 
     /** Its carried size may be on these venues, unless it has been told before. */
     TraderPosition perhapsCarriedOn(List<String> venues) {
-        return carried == 0 || !carriedOn.isEmpty()
+        return !carriedOn.isEmpty()
                 ? this
                 : new TraderPosition(cost, parts, carried, ordered, bookedMicros, venues, recent);
     }
@@ -152,13 +154,6 @@ public record TraderPosition(
                         .toList(),
                 carried,
                 ordered);
-    }
-
-    /** To keep once it has retired. If every venue has paid, no correction can give it a cost again. */
-    TraderPosition retiredWith(Resolution results) {
-        return parts.stream().allMatch(part -> results.on(part.venue) != null)
-                ? new TraderPosition(cost, parts, carried, ordered, bookedMicros, carriedOn, recent.emptied())
-                : this;
     }
 
     TraderPosition onlyOpenOrders() {

@@ -55,7 +55,8 @@ public record VenueStake(
 
     /** What YES pays for carried size: nothing until every venue that may hold it has a result, and all agree. */
     static OptionalInt carriedPayout(Resolution results, List<String> carriedOn) {
-        return carriedOn.stream().allMatch(venue -> results.on(venue) != null)
+        return carriedOn.equals(TraderPosition.UNLISTED)
+                        || carriedOn.stream().allMatch(venue -> results.on(venue) != null)
                 ? results.agreedPrice()
                 : OptionalInt.empty();
     }

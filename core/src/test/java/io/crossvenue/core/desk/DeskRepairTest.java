@@ -230,19 +230,15 @@ class DeskRepairTest {
         assertThat(repair(FIRST, lost).kills()).isEmpty();
     }
 
+    /** Shard 0 waits for every shard, so only a router's copy can turn up this late. */
     @Test
-    @ExpectedToFail(value = "journal/bugs/w13-repair-and-freed-names.md", withExceptions = MultipleFailuresError.class)
-    void aLostAdjustmentStandsThoughItsIdHasBeenUsedForAnotherContract() {
-        List<Revision> shared = after(FIRST, contract("C1", "S1")).history();
-        ShardBooks healthy = new ShardBooks(shared).save("ann", adjust("a1", "C0"));
-        ShardBooks first =
-                new ShardBooks(shared).save("olga", adjust("a1", "C1")).repair(healthy.desk());
+    void aLostAdjustmentIsNamedIfItsIdHasBeenUsedForAnotherContract() {
+        Desk shared = after(FIRST, contract("C1", "S1"));
+        ShardBooks first = new ShardBooks(shared.history())
+                .save("olga", adjust("a1", "C1"))
+                .repair(after(shared, adjust("a1", "C0")));
+
         assertThat(first.notPutBack()).contains("adjustment a1 (800 at 0.25 for ann in C0 on A)");
-
-        long held =
-                healthy.adopt(first.desk()).ledger.positions().of("ann", "C0").size();
-
-        assertSoftly(promise -> promise.assertThat(held).isEqualTo(800_00));
     }
 
     @Test

@@ -1,13 +1,11 @@
 package io.crossvenue.core.desk;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -15,8 +13,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** Random histories of the desk, cut at every point as by a restore, and repaired. */
 class RandomRepairsTest {
@@ -40,6 +36,10 @@ class RandomRepairsTest {
 
     static IntStream seeds() {
         return IntStream.rangeClosed(1, 12);
+    }
+
+    static IntStream manySeeds() {
+        return IntStream.rangeClosed(1, 100);
     }
 
     @Test
@@ -88,35 +88,51 @@ class RandomRepairsTest {
         }
     }
 
-    /** The routers free the same names again as soon as they are up, which can be before the repair. */
+    /** The routers ask to free the same names again as soon as they are up, and go on asking after the repair. */
+    @ParameterizedTest
+    @MethodSource("manySeeds")
+    void soTheyDoIfShard0IsAskedToFreeNamesBeforeItsRepair(int seed) {
+        List<Revision> all = history(seed, 2, REVISIONS);
+        for (int cut = 1; cut < all.size(); cut++) {
+            List<Revision> lost = lostBranch(all, cut);
+            ShardBooks uncut = new ShardBooks(lost);
+            ShardBooks first = new ShardBooks(all.subList(0, cut));
+            List<Retired> due = List.copyOf(first.desk().ends().retired());
+            if (!DeskRepair.mustPrecede(free(due.stream()))) {
+                first.save(Revision.UPKEEP, free(due.stream()));
+            }
+            first.repair(uncut.desk());
+            for (ShardBooks each : List.of(first, uncut)) {
+                each.save(
+                        Revision.UPKEEP,
+                        free(due.stream().filter(each.desk().ends().retired()::contains)));
+            }
+
+            assertSame(uncut, first, "shard 0", cut);
+            assertSame(uncut, new ShardBooks(lost).adopt(first.desk()), "a shard that lost nothing", cut);
+        }
+    }
+
+    /** Shard 0 waits for every shard, but not for a router that has only a copy of the desk. */
     @ParameterizedTest
     @MethodSource("seeds")
-    void soTheyDoIfShard0HasFreedNamesSinceItsRestore(int seed) {
+    void soTheyDoIfACopyTurnsUpAfterShard0HasFreedNames(int seed) {
         repairsAfterFreeing(seed).forEach(each -> assertSame(each.payable, each.repaired, "shard 0", each.cut));
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "Neither branch has the result that would pay it",
-            withExceptions = MultipleFailuresError.class)
-    void aLostAdjustmentComesBackThoughBothBranchesHaveFreedItsName() {
-        Optional<Freed> wrong = seeds().boxed()
-                .flatMap(seed -> repairsAfterFreeing(seed).stream())
-                .filter(each -> !each.repaired.books().equals(each.uncut.books()))
-                .findFirst();
-
-        assertSoftly(promise -> promise.assertThat(wrong).isEmpty());
+    private static List<Revision> lostBranch(List<Revision> all, int cut) {
+        return all.subList(0, Math.min(all.size(), cut + 1 + cut % 20));
     }
 
     /** @param payable the uncut books, less the adjustments on names that both branches have freed */
-    private record Freed(int cut, ShardBooks repaired, ShardBooks uncut, ShardBooks payable) {}
+    private record Freed(int cut, ShardBooks repaired, ShardBooks payable) {}
 
     /** It also checks the alert, and a shard that lost nothing. */
     private static List<Freed> repairsAfterFreeing(int seed) {
         List<Freed> repairs = new ArrayList<>();
         List<Revision> all = history(seed, 2, REVISIONS);
         for (int cut = 1; cut < all.size(); cut++) {
-            List<Revision> lost = all.subList(0, Math.min(all.size(), cut + 1 + cut % 20));
+            List<Revision> lost = lostBranch(all, cut);
             ShardBooks first = new ShardBooks(all.subList(0, cut));
             List<Retired> due = List.copyOf(first.desk().ends().retired());
             ShardBooks uncut = new ShardBooks(lost);
@@ -129,7 +145,7 @@ class RandomRepairsTest {
             List<Adjustment> unpayable = new ArrayList<>();
             ShardBooks expected = withoutLateAdjustments(lost, cut, stillTaken.get(false), unpayable);
 
-            repairs.add(new Freed(cut, first, uncut, expected.save(Revision.UPKEEP, rest)));
+            repairs.add(new Freed(cut, first, expected.save(Revision.UPKEEP, rest)));
             assertThat(unpayable).allMatch(each -> first.notPutBack().contains(ContractRepair.describe(each)));
             assertSame(uncut, new ShardBooks(lost).adopt(first.desk()), "a shard that lost nothing", cut);
         }

@@ -373,9 +373,6 @@ class BooksTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "an upgrade names no venues for carried size that has retired",
-            withExceptions = MultipleFailuresError.class)
     void theBustOfCarriedSizeThatAnEarlierReleaseRetiredLeavesItsPayoutOnItsDay() {
         books = new Books(LedgerRules.FROM_0_4);
         Order carried = books.fill("alder", 100, 4_000);
@@ -394,9 +391,6 @@ class BooksTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the contract's name stands in for a symbol that the history has lost",
-            withExceptions = MultipleFailuresError.class)
     void sizeHeldUnderASymbolFromAnAbridgedUploadKeepsTheContractsOwnNameOut() {
         Listing birch = new Listing("birch", "B", Outcome.YES);
         books = new Books(LedgerRules.FROM_0_5);
@@ -411,9 +405,6 @@ class BooksTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "an upgrade takes a freed name's retirement for its last booking",
-            withExceptions = MultipleFailuresError.class)
     void noSpanMayReachALateBustUnderANameThatAnEarlierReleaseFreed() {
         books = new Books(LedgerRules.FROM_0_5);
         Order bought = books.fill("alder", 100, 4_000);
@@ -426,6 +417,74 @@ class BooksTest {
         long forgotten = books.ledger.positions().marks().forgottenMicros();
 
         assertSoftly(softly -> softly.assertThat(forgotten).isGreaterThan(from));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 100})
+    void norIfTheNameHasReturnedAndOtherCorrectionsHaveFollowed(int corrections) {
+        books = new Books(LedgerRules.FROM_0_5);
+        Order bought = books.fill("alder", 100, 4_000);
+        books.resolve("", 10_000);
+        books.retire();
+        long beforeBust = books.cut();
+        books.bust(bought, 0, 100);
+        books.freeName();
+        long afterwards = books.cut();
+        books.listAgain();
+        for (int i = 0; i < corrections; i++) {
+            books.reprice(books.fill("alder", 1, 4_000), 0, 3_900);
+        }
+        books.upgrade(LedgerRules.CURRENT);
+
+        assertThat(books.ledger.positions().marks().forgottenMicros()).isBetween(beforeBust, afterwards);
+    }
+
+    @Test
+    void aNameThatAnEarlierReleaseFreedCostsNoDayOnWhichNothingWasBookedUnderIt() {
+        books = new Books(LedgerRules.FROM_0_5);
+        books.fill("alder", 100, 4_000);
+        books.resolve("", 10_000);
+        books.retire();
+        long from = books.cut();
+        books.freeName();
+        books.upgrade(LedgerRules.CURRENT);
+
+        assertThat(books.ledger.positions().marks().forgottenMicros()).isLessThan(from);
+    }
+
+    @Test
+    void aSymbolThatAnAbridgedUploadMayHaveReplacedCannotReturn() {
+        Listing birch = new Listing("birch", "B", Outcome.YES);
+        books = new Books(LedgerRules.FROM_0_5);
+        books.fill("alder", 100, 4_000);
+        books.list(new Listing("alder", "FIRST", Outcome.YES), birch);
+        books.listAmong(5, new Listing("alder", "OLD", Outcome.YES), birch);
+        for (int edit = 0; edit <= 64; edit++) {
+            books.list(birch);
+        }
+        books.upgrade(LedgerRules.CURRENT);
+
+        assertThat(books.takes("FIRST", "alder")).isFalse();
+        books.adjust("alder", -100, 4_000, 0);
+        assertThat(books.takes("OLD", "alder")).isTrue();
+    }
+
+    @Test
+    void bustsOfCarriedFillsThatHadOffsetEachOtherChangeNoDayOfARetiredContract() {
+        books = new Books(LedgerRules.FROM_0_4);
+        Order bought = books.fill("alder", 100, 4_000);
+        Order sold = books.fill("alder", -100, 6_000);
+        books.restart();
+        books.upgrade(LedgerRules.CURRENT);
+        books.resolve("", 10_000);
+        books.retire();
+        long from = books.cut();
+        books.bust(bought, 0, 100);
+        long to = books.cut();
+        List<String> day = books.statement(from, to);
+        books.bust(sold, 0, 100);
+
+        assertThat(books.statement(from, to)).isEqualTo(day);
     }
 
     private Order carry(long contracts, int price) {

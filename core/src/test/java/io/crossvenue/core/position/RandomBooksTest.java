@@ -9,11 +9,9 @@ import io.crossvenue.core.order.Order;
 import io.crossvenue.core.position.PlainBooks.Trade;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -35,8 +33,6 @@ class RandomBooksTest {
     private SplittableRandom random = new SplittableRandom(0);
     private boolean retired;
     private boolean buries;
-    /** Once a position has retired with all its venues paid, nothing shows their costs again. */
-    private final Set<String> paidForGood = new HashSet<>();
 
     private int trades;
 
@@ -144,18 +140,10 @@ class RandomBooksTest {
     }
 
     private void comparePositions() {
-        if (retired && books.lastPosition().recent().count() == 0) {
-            assertThat(Books.VENUES)
-                    .allMatch(venue -> plain.get(venue).unpaidAt(books.cut()).size() == 0);
-            paidForGood.add(ALL);
-            books.lastPosition().parts().forEach(part -> paidForGood.add(part.venue()));
-        }
         plain.forEach((scope, expected) -> {
             assertThat(cost(scope).size()).isEqualTo(Sizes.of(expected.held().size()));
-            if (!paidForGood.contains(scope)) {
-                assertThat(cost(scope).basisMicros() / 1e6)
-                        .isCloseTo(expected.held().cost(), ROUNDING);
-            }
+            assertThat(cost(scope).basisMicros() / 1e6)
+                    .isCloseTo(expected.held().cost(), ROUNDING);
         });
         List<PlainBooks> venues = Books.VENUES.stream().map(plain::get).toList();
         double cash =

@@ -3,9 +3,11 @@ package io.crossvenue.lab.history;
 import static io.crossvenue.lab.history.Routers.ANN;
 import static io.crossvenue.lab.history.Routers.RESTING;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.RefusalCode;
+import io.crossvenue.core.desk.Adjustment;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.DeskRepair;
@@ -13,6 +15,8 @@ import io.crossvenue.core.desk.DeskStop;
 import io.crossvenue.core.desk.DeskVersion;
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.desk.Limits;
+import io.crossvenue.core.desk.Payout;
+import io.crossvenue.core.desk.Retired;
 import io.crossvenue.core.desk.Revision;
 import io.crossvenue.core.desk.Role;
 import io.crossvenue.core.desk.Trader;
@@ -21,6 +25,7 @@ import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.core.order.Stop;
+import io.crossvenue.core.position.Valuation;
 import io.crossvenue.core.session.FixSession;
 import io.crossvenue.core.session.SessionEpoch;
 import io.crossvenue.router.front.Front;
@@ -95,7 +100,7 @@ class DeskForkTest {
         routers.await(
                 () -> routers.result(node.send(front -> CompletableFuture.completedFuture(front.anyLeaderInReach()))));
 
-        String onShard0 = OrderIds.shardOfContract("C0", 2) == 0 ? "C0" : Routers.onAnotherShard(2);
+        String onShard0 = contractOn(0);
         OrderRef order = new OrderRef.ByKey(new OrderKey(ANN.name(), onShard0, "any"));
         assertThat(routers.refusal(node.send(front -> front.order(ANN, order)))).isEqualTo(Refusal.Kind.UNAVAILABLE);
         assertThat(routers.refusal(node.send(front -> front.confirmDesk()))).isEqualTo(Refusal.Kind.UNAVAILABLE);
@@ -108,6 +113,91 @@ class DeskForkTest {
         assertThat(deskOf(node).revoked("stolen")).isTrue();
         assertThat(deskOf(node).history()).last().extracting(Revision::by).isEqualTo(DeskRepair.AUTHOR);
         assertThat(onReopening).isEqualTo(deskOf(node).version());
+    }
+
+    @Test
+    void aLostAdjustmentsIdCannotBeUsedAgainBeforeTheRepair() {
+        routers = Routers.spread(4, 2, 6);
+        backUp();
+        change(adjust("a1", contractOn(1), 800));
+        takeShard1AwayAndRestore();
+        routers.runFor(10_000);
+        Function<Front, CompletableFuture<Desk>> again =
+                front -> front.change("operator", adjust("a1", contractOn(0), 5));
+
+        Refusal early = routers.refused(routers.nodes.get(0).send(again));
+        routers.world.healAll();
+        routers.runFor(10_000);
+
+        assertThat(booksOfAnn().rows())
+                .extracting(Valuation::name, Valuation::size)
+                .containsExactly(tuple(contractOn(1), 800_00L));
+        assertThat(early.kind()).isEqualTo(Refusal.Kind.UNAVAILABLE);
+        assertThat(early.detail()).contains("shards [1]");
+        assertThat(routers.refused(routers.send(again)).code()).isEqualTo(RefusalCode.ID_IN_USE);
+    }
+
+    @Test
+    void noNameIsFreedBeforeALostUndoIsBack() {
+        routers = Routers.spread(4, 2, 6);
+        DeskChange.Adjust sale = adjust("sold", contractOn(0), -800);
+        change(adjust("bought", contractOn(0), 800));
+        change(sale);
+        change(new DeskChange.Retire(List.of(new Retired(contractOn(0), 0))));
+        backUp();
+        change(new DeskChange.Adjust(List.of(sale.rows().get(0).undo("operator"))));
+
+        assertTheBooksOutliveARestoreAnd(new DeskChange.FreeNames(List.of(contractOn(0))));
+    }
+
+    @Test
+    void noContractRetiresBeforeALostCorrectionOfItsResultIsBack() {
+        routers = Routers.spread(4, 2, 6);
+        change(adjust("bought", contractOn(0), 800));
+        change(new DeskChange.Resolve(List.of(new Payout(contractOn(0), "", 10_000, false, 0))));
+        backUp();
+        change(new DeskChange.Resolve(List.of(new Payout(contractOn(0), "", 0, false, 0))));
+
+        assertTheBooksOutliveARestoreAnd(new DeskChange.Retire(List.of(new Retired(contractOn(0), 0))));
+    }
+
+    private void assertTheBooksOutliveARestoreAnd(DeskChange early) {
+        Front.PositionPage before = booksOfAnn();
+        takeShard1AwayAndRestore();
+        routers.runFor(10_000);
+        routers.await(routers.nodes.get(0).send(front -> front.change(Revision.UPKEEP, early))::isDone);
+        routers.world.healAll();
+        routers.runFor(10_000);
+
+        assertThat(booksOfAnn().retired()).isEqualTo(before.retired());
+        assertThat(booksOfAnn().rows()).isEqualTo(before.rows());
+    }
+
+    @Test
+    void anAdjustmentWaitsForNoVenue() {
+        routers = Routers.spread(4, 2, 6);
+        backUp();
+        routers.nodes.forEach(node -> routers.world.partition(node.machine, routers.world.machine("alder")));
+        restoreFiles();
+        routers.runFor(10_000);
+
+        routers.result(routers.nodes.get(0).send(front -> front.change("operator", adjust("a1", "C0", 5))));
+
+        assertThat(routers.<Boolean>ask(front -> CompletableFuture.completedFuture(front.reopening())))
+                .isTrue();
+    }
+
+    private Front.PositionPage booksOfAnn() {
+        return routers.ask(front -> front.positions(ANN.name(), "", "", 10));
+    }
+
+    private static String contractOn(int shard) {
+        return OrderIds.shardOfContract("C0", 2) == shard ? "C0" : Routers.onAnotherShard(2);
+    }
+
+    private static DeskChange.Adjust adjust(String id, String contract, long size) {
+        return new DeskChange.Adjust(List.of(new Adjustment(
+                id, ANN.name(), contract, "alder", 100 * size, size > 0 ? 2_500 : 4_000, 0, "", "operator", 0)));
     }
 
     @Test
@@ -196,8 +286,8 @@ class DeskForkTest {
         routers = Routers.spread(5, 2, 6);
         routers.venueContracts = 100;
         routers.restartVenueAs(VenueSettings.Finality.ORDERED);
-        String onShard1 = OrderIds.shardOfContract("C0", 2) == 1 ? "C0" : Routers.onAnotherShard(2);
-        String onShard0 = onShard1.equals("C0") ? Routers.onAnotherShard(2) : "C0";
+        String onShard1 = contractOn(1);
+        String onShard0 = contractOn(0);
         OrderKey key = new OrderKey(ANN.name(), onShard1, "resting");
         routers.ask(front -> front.submit(key, RESTING));
         routers.await(() -> routers.liveAtVenue() == 1);

@@ -98,6 +98,9 @@ abstract class ReleasedFolders {
         routers.nodes.get(0).start();
         routers.venueContracts = 10;
         routers.startVenue();
+        if (config.settings(0).venues().size() > 1) {
+            routers.startBirch();
+        }
         routers.awaitReady();
         return routers;
     }

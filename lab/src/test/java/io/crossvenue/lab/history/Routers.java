@@ -141,9 +141,7 @@ final class Routers {
         Routers routers =
                 trading(seed, Finality.ORDERED, ArchiveOptions.DEFAULT, shards, count, adapters, "alder", "birch");
         routers.venueContracts = 100;
-        routers.birch =
-                routers.openVenue("birch", routers.world.machine("birch").start(), VenueSettings.Finality.ORDERED);
-        PlainVenues.offer(routers.birch, "C0", "0.55");
+        routers.startBirch();
         if (shards > 1) {
             PlainVenues.offer(routers.birch, onAnotherShard(shards), "0.55");
         }
@@ -250,6 +248,11 @@ final class Routers {
     void startVenue() {
         startVenue(VenueSettings.Finality.valueOf(
                 settings.apply(0).venues().get(0).terms().finality().name()));
+    }
+
+    void startBirch() {
+        birch = openVenue("birch", world.machine("birch").start(), VenueSettings.Finality.ORDERED);
+        PlainVenues.offer(birch, "C0", "0.55");
     }
 
     /** Restarts the venue with other settings, given as in its file. */

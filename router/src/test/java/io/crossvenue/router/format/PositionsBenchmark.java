@@ -40,7 +40,7 @@ public final class PositionsBenchmark {
                 names.stream().map(name -> new Contract(name, "", List.of())).toList()));
         long emptyBytes = heapBytes();
         Positions positions = new Positions(PositionState.NONE);
-        positions.keepRecords(desk, 0, 1);
+        positions.keepRecords(desk, 0, 1, 0);
         positions.begin(new PositionState.Start(0, 1, 0, false), desk, List::of);
         SplittableRandom random = new SplittableRandom(1);
         for (int trader = 0; trader < TRADERS; trader++) {

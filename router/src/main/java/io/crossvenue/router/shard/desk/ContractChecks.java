@@ -12,14 +12,20 @@ import io.crossvenue.core.ledger.Relisting;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.market.Market;
 import io.crossvenue.core.money.Sizes;
+import io.crossvenue.core.order.Listing;
 import io.crossvenue.core.position.SymbolUse;
+import io.crossvenue.router.call.Caller;
+import io.crossvenue.router.shard.desk.FilledSymbols.Place;
+import io.crossvenue.router.shard.leader.ArchiveLookup;
 import io.crossvenue.router.shard.leader.LeaderTerm;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What only a contract's own shard can say of an edit, because it alone knows the orders, the positions and the books.
@@ -28,16 +34,42 @@ import java.util.stream.Stream;
 public final class ContractChecks {
     private final LeaderTerm term;
     private final Market market;
+    private final ArchiveLookup lookup;
     private final long retentionMillis;
 
-    public ContractChecks(LeaderTerm term, Market market, long retentionMillis) {
+    public ContractChecks(LeaderTerm term, Market market, ArchiveLookup lookup, long retentionMillis) {
+        this.lookup = lookup;
         this.retentionMillis = retentionMillis;
         this.term = term;
         this.market = market;
     }
 
-    /** Throws a {@link Refusal} unless the contracts may be saved. */
-    public void checkListings(List<Contract> proposed) {
+    /** Runs the task if the contracts may be saved. Otherwise it throws a {@link Refusal}, or refuses the caller later. */
+    public void checkListings(Caller caller, List<Contract> proposed, Runnable fit) {
+        List<Place> unrecorded =
+                proposed.stream().flatMap(this::heldUnderUnrecordedSymbols).toList();
+        if (unrecorded.isEmpty()) {
+            checkListings(proposed, place -> null);
+            fit.run();
+            return;
+        }
+        FilledSymbols filled = new FilledSymbols(term, lookup, caller, unrecorded);
+        filled.search(() -> {
+            checkListings(proposed, filled::at);
+            fit.run();
+        });
+    }
+
+    private Stream<Place> heldUnderUnrecordedSymbols(Contract next) {
+        return useIfRelisted(next).stream()
+                .flatMap(use -> listingsOf(next)
+                        .filter(listing -> use.recordedOn(listing.venue()) == null
+                                && use.otherThan(listing.symbol(), listing.venue())
+                                        .isPresent())
+                        .map(listing -> new Place(next.name(), listing.venue())));
+    }
+
+    private void checkListings(List<Contract> proposed, Function<Place, @Nullable String> lastFilled) {
         ContractRules.check(ahead().desk(), new DeskChange.PutContracts(proposed));
         Relisting.check(ahead(), proposed);
 
@@ -45,7 +77,7 @@ public final class ContractChecks {
             String name = contract.name();
             if (market.keeps(name)) {
                 refuseIf(
-                        heldInAnotherMarket(contract)
+                        heldInAnotherMarket(contract, lastFilled)
                                 .map(
                                         held -> held + " in " + name
                                                 + ", which would count against the market that takes this name."
@@ -83,19 +115,27 @@ public final class ContractChecks {
     }
 
     /** Names a position that the contract's new symbols may have nothing to do with. */
-    private Optional<String> heldInAnotherMarket(Contract next) {
+    private Optional<String> heldInAnotherMarket(Contract next, Function<Place, @Nullable String> lastFilled) {
+        return useIfRelisted(next)
+                .flatMap(use -> isAnotherMarket(next)
+                        ? unpaid(next.name()).or(() -> use.filledOn(venue -> true))
+                        : listingsOf(next)
+                                .filter(listing -> !listing.symbol()
+                                        .equals(lastFilled.apply(new Place(next.name(), listing.venue()))))
+                                .flatMap(listing -> use.otherThan(listing.symbol(), listing.venue()).stream())
+                                .findFirst());
+    }
+
+    /** Empty unless the contract is one of this shard's, and gains a symbol. */
+    private Optional<SymbolUse> useIfRelisted(Contract next) {
         Desk desk = ahead().desk();
-        Contract old = desk.contract(next.name());
-        if (old == null || !next.hasSymbolBeyond(old, desk.venues())) {
-            return Optional.empty();
-        }
-        SymbolUse use = ahead().positions().symbolUse(desk, old, term.wallMicros() - retentionMillis * 1_000);
-        return isAnotherMarket(next)
-                ? unpaid(next.name()).or(() -> use.filledOn(venue -> true))
-                : desk.venues().stream()
-                        .flatMap(venue -> Stream.ofNullable(next.on(venue.name())))
-                        .flatMap(listing -> use.otherThan(listing.symbol(), listing.venue()).stream())
-                        .findFirst();
+        return Optional.ofNullable(desk.contract(next.name()))
+                .filter(old -> market.keeps(old.name()) && next.hasSymbolBeyond(old, desk.venues()))
+                .map(old -> ahead().positions().symbolUse(desk, old, term.wallMicros() - retentionMillis * 1_000));
+    }
+
+    private Stream<Listing> listingsOf(Contract contract) {
+        return ahead().desk().venues().stream().flatMap(venue -> Stream.ofNullable(contract.on(venue.name())));
     }
 
     /**

@@ -16,6 +16,7 @@ import io.crossvenue.router.RouterSettings;
 import io.crossvenue.router.call.Call;
 import io.crossvenue.router.call.LastWord;
 import io.crossvenue.router.call.Timing;
+import io.crossvenue.router.shard.history.Reopening;
 import io.crossvenue.router.shard.leader.LeaderTerm;
 import io.crossvenue.router.shard.leader.RouterContext;
 import java.util.List;
@@ -33,12 +34,14 @@ public final class DeskKeeper {
 
     private final RouterContext context;
     private final LeaderTerm term;
+    private final Reopening reopening;
     private Desk target = Desk.EMPTY;
     private boolean copying;
     private long stagedAtNs;
     private long forkedForNs;
 
-    public DeskKeeper(RouterContext context, LeaderTerm term) {
+    public DeskKeeper(RouterContext context, LeaderTerm term, Reopening reopening) {
+        this.reopening = reopening;
         this.context = context;
         this.term = term;
         stagedAtNs = term.nowNs() - STAGING_HELD_NS;
@@ -70,13 +73,16 @@ public final class DeskKeeper {
             requireStillInForce(earlier, change);
             return earlier;
         }
-        if (own().adjustments().repeatedBy(change)) {
-            return own().version();
-        }
         DeskChange whole = change instanceof DeskChange.Staged staged
                 ? term.leader.ahead().staging().joined(token, staged.slices())
                 : change;
         stagedAtNs -= change instanceof DeskChange.Staged ? STAGING_HELD_NS : 0;
+        if (DeskRepair.mustPrecede(whole)) {
+            reopening.requireWholeDesk();
+        }
+        if (own().adjustments().repeatedBy(change)) {
+            return own().version();
+        }
         lastWord.checkDeskChange(own(), whole);
         DeskBounds.check(own(), whole);
         own().requireNoRevokedKey(whole);

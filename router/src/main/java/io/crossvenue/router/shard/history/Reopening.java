@@ -36,6 +36,8 @@ public final class Reopening {
     private final List<Waiting> waiting = new ArrayList<>();
     /** The other shards that are not yet known to be clear. */
     private final Set<Integer> others = new TreeSet<>();
+    /** Those of them that may have changes to the desk which this shard lacks. */
+    private final Set<Integer> uncompared = new TreeSet<>();
 
     private final Set<Integer> asked = new HashSet<>();
     private Runnable changed = () -> {};
@@ -59,6 +61,7 @@ public final class Reopening {
         IntStream.range(0, context.settings().membership().shards())
                 .filter(shard -> shard != committed.ids().shard())
                 .forEach(others::add);
+        uncompared.addAll(others);
         if (!closed) {
             closed = true;
             look();
@@ -73,6 +76,16 @@ public final class Reopening {
 
     public boolean closed() {
         return closed;
+    }
+
+    /** Throws a {@link Refusal} while another shard may have changes to the desk that this one has lost. */
+    public void requireWholeDesk() {
+        if (!uncompared.isEmpty()) {
+            throw new Refusal(
+                    Refusal.Kind.UNAVAILABLE,
+                    "after a restart, nothing is adjusted or retired until the desk has been compared with that of shards "
+                            + uncompared + ", which may be newer; try again once they have leaders");
+        }
     }
 
     /** Runs the task on opening, or refuses the caller if that takes too long. */
@@ -130,6 +143,9 @@ public final class Reopening {
     /** A shard that has found a loss keeps this one closed until its kill switch has arrived here. */
     private void heard(int shard, @Nullable ShardHealth health) {
         asked.remove(shard);
+        if (health != null) {
+            uncompared.remove(shard);
+        }
         lostElsewhere |= health != null && health.lostHistory().startsWith(History.LOST);
         if (health != null
                 && health.uncheckedVenues().isEmpty()

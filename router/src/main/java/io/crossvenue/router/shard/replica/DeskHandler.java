@@ -58,8 +58,7 @@ record DeskHandler(
     }
 
     private void checkListings(Caller caller, Call.CheckListings check) {
-        contracts.checkListings(check.contracts());
-        tellDesk(caller);
+        contracts.checkListings(caller, check.contracts(), () -> tellDesk(caller));
     }
 
     private void await(Caller caller, Call.AwaitDesk await) {

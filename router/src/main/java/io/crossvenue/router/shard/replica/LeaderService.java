@@ -60,11 +60,11 @@ final class LeaderService {
         if (committed.ids().shard() == 0) {
             new ClockAlerts(term, context.clock().wrong()).start();
         }
-        desk = new DeskKeeper(context, term);
+        history = new HistoryCheck(context, term, committed, lookup);
+        desk = new DeskKeeper(context, term, history.reopening());
         new ReportedResults(context, term, committed, market).start();
         new Retirements(context, term, committed, market, lookup).start();
         new PositionCarrier(term, lookup).start();
-        history = new HistoryCheck(context, term, committed, lookup);
         new Quarantines(context, term, committed, lookup, history::unknownChild).start();
         queue = new OrderQueue<>(term, context.settings().answers().queue(), term.reports::lastedNs, new Queued());
         SharedConfirmations confirmations = new SharedConfirmations(term, term::whenConfirmed);
@@ -74,8 +74,8 @@ final class LeaderService {
 
         orders.addTo(handlers);
         new Dismissals(context, term, committed, lookup).start(handlers);
-        ContractChecks contracts =
-                new ContractChecks(term, market, context.settings().archive().retentionMillis());
+        ContractChecks contracts = new ContractChecks(
+                term, market, lookup, context.settings().archive().retentionMillis());
         new DeskHandler(context, term, committed, desk, contracts, deskWait, confirmations).addTo(handlers);
         new CancelAllHandler(context, term).addTo(handlers);
         new LeaseKeeper(context, term, committed, confirmations, term.deskCatchUp::caughtUp).start(handlers);
