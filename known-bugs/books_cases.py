@@ -5,7 +5,6 @@ import subprocess
 import sys
 import time
 
-from calls import limit_trader
 from client import Ticket
 from market import RECORD_SEC, expect
 from procs import wait_for
@@ -51,23 +50,6 @@ def command(trial: Trial, *words: str) -> subprocess.CompletedProcess[str]:
     )
 
 
-def close_unwinds_both_venues_under_a_limit(trial: Trial) -> str:
-    """Under a position limit of 500, a trader twice buys 400 on alder and sells 400 on birch, and then runs `close`. The control trades once."""
-    limit_trader(trial, position=500)
-    for _ in range(1 if trial.control else 2):
-        trade(trial, "buy", 400, "0.50")
-        trade(trial, "sell", 400, "0.50", "birch")
-    for venue in trial.venues:
-        trial.show(venue, [("0.49", 5000)], [("0.51", 5000)])
-    done = command(trial, "close", trial.contract)
-    held = {venue: held_at_venue(trial, venue) for venue in trial.venues}
-    expect(
-        not any(held.values()),
-        f"`close` exited {done.returncode} with {done.stderr.strip()[:120]!r}, and the venues still hold {held}",
-    )
-    return "both venues are flat"
-
-
 def forbidden_request_keeps_its_terms(trial: Trial) -> str:
     """A trader tries to raise their own limit. In the control an operator raises it."""
     router = trial.cluster.leader()
@@ -94,7 +76,6 @@ def forbidden_request_keeps_its_terms(trial: Trial) -> str:
 
 
 CASES: dict[Script, Json] = {
-    close_unwinds_both_venues_under_a_limit: TWO_VENUES,
     forbidden_request_keeps_its_terms: TWO_VENUES,
 }
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import socket
+import time
 from unittest.mock import AsyncMock
 
 import pytest
@@ -54,7 +55,6 @@ def test_every_attempt_is_the_same_request(perishable: bool, script: str, outcom
     assert len(heard) == 1
 
 
-@pytest.mark.xfail(reason="moving off a dead router counts as a repeat", raises=AssertionError, strict=True)
 def test_a_call_that_no_router_got_waits_for_no_budget(monkeypatch: pytest.MonkeyPatch) -> None:
     spend = AsyncMock()
     monkeypatch.setattr(RepeatBudget, "spend", spend)
@@ -69,3 +69,17 @@ def test_a_call_that_no_router_got_waits_for_no_budget(monkeypatch: pytest.Monke
         dead.bind(("127.0.0.1", 0))
         asyncio.run(call(dead.getsockname()[1]))
     spend.assert_not_called()
+
+
+def test_no_repeat_waits_past_its_deadline_or_for_one_that_was_given_up() -> None:
+    async def crowd() -> None:
+        budget = RepeatBudget()
+        waiting = [asyncio.create_task(budget.spend(time.monotonic() + 9999)) for _ in range(20_000)]
+        await asyncio.sleep(0)
+        assert not await budget.spend(time.monotonic() + 60)
+        for task in waiting:
+            task.cancel()
+        await asyncio.wait(waiting)
+        assert await budget.spend(time.monotonic() + 60)
+
+    asyncio.run(crowd())

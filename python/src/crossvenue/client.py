@@ -7,6 +7,7 @@ import os
 import secrets
 from collections.abc import AsyncGenerator, AsyncIterator, Sequence
 from contextlib import asynccontextmanager
+from dataclasses import replace
 from datetime import datetime, timedelta
 from typing import Self, TypedDict, Unpack
 from urllib.parse import quote
@@ -123,7 +124,7 @@ class Client:
         }
         request = Request("POST", "/v1/orders", body=body, decided=decided, may_repeat=not isinstance(name, UnsentId))
         try:
-            return self._read(await self._repeater.send(request, enter_within + self._patience, perishable=True))
+            return self._read(await self._enter(request, body, enter_within + self._patience))
         except OutcomeUnknown as error:
             error.client_order_id = str(name)
             raise
@@ -183,13 +184,13 @@ class Client:
 
     def books(self, contracts: list[str], *, depth: int = 10, outcome: Outcome = "yes") -> AsyncGenerator[Book, None]:
         """The latest book of each contract as it changes, and an empty, `stale` one if none has come for 3 s."""
-        return latest_books(self._routers, contracts, {"depth": str(depth), "outcome": outcome})
+        return latest_books(self._routers, contracts, {"depth": str(depth), "outcome": outcome}, self._may_exist)
 
     @asynccontextmanager
     async def lease(self, name: str, ttl: float = 5) -> AsyncIterator[str]:
         """Orders that name it are cancelled `ttl` seconds after this block ends, or the program dies or hangs."""
         renewal = Request("PUT", _path("leases", name), body={"ttlMs": round(ttl * 1000)}, urgent=True)
-        await self._repeater.send(renewal, self._patience)
+        await self._repeater.send(renewal, self._patience, partly=True)
         task = asyncio.create_task(keep_renewing(self._routers, renewal, ttl))
         try:
             yield name
@@ -204,6 +205,26 @@ class Client:
         """Any change that is safe to repeat. Every attempt says when it was decided, so none undoes a later change."""
         request = Request(method, path, query, body, self._routers.decide(), urgent=method == "DELETE")
         return await self._repeater.send(request, self._patience)
+
+    async def _enter(self, submit: Request, terms: Json, patience: float) -> Json:
+        try:
+            return await self._repeater.send(submit, patience, perishable=True)
+        except Refused as refusal:
+            if refusal.code != "id-in-use":
+                raise
+            # Each call has its own `enterBy`. Given the first one's, the router says whether all else is the same.
+            page = await self.get("/v1/orders", contract=terms["contract"], clientOrderId=terms["clientOrderId"])
+            if not page["orders"]:
+                raise
+        repeat = replace(submit, body=terms | {"enterBy": page["orders"][0].get("enterBy")})
+        return await self._repeater.send(repeat, patience, perishable=True)
+
+    async def _may_exist(self, contract: str) -> bool:
+        try:
+            await self.get(_path("books", contract))
+        except Refused as refusal:
+            return refusal.status != 404
+        return True
 
     def _read(self, raw: Json) -> Order:
         return self._newest.merge(Order.read(raw))

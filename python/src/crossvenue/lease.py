@@ -10,15 +10,20 @@ LOG = logging.getLogger("crossvenue")
 
 
 async def keep_renewing(routers: Routers, renewal: Request, ttl: float) -> None:
-    url = routers.current
-    failures = 0
-    while True:
-        began = time.monotonic()
-        answer = await routers.attempt(url, renewal, ttl / 3)
-        failures = 0 if answer.ok else failures + 1
-        if failures:
+    """If one router does not renew it soon, all the others are asked at once. In turn, silent ones would use it up."""
+
+    async def renew_at(url: str) -> bool:
+        answer = await routers.attempt(url, renewal, ttl / 2)
+        if not answer.ok:
             LOG.warning("%s did not renew %s: %s", url, renewal.path, answer.detail)
-            url = routers.after(url)
-        # After a failure each other router is tried at once, or a few dead ones would use up the lease.
-        if failures % len(routers.urls) == 0:
+        return answer.ok
+
+    async with asyncio.TaskGroup() as attempts:
+        while True:
+            began, usual = time.monotonic(), routers.current
+            first = attempts.create_task(renew_at(usual))
+            await asyncio.wait([first], timeout=ttl / 8)
+            if not (first.done() and first.result()):
+                for url in set(routers.urls) - {usual}:
+                    attempts.create_task(renew_at(url))
             await asyncio.sleep(began + ttl / 4 - time.monotonic())

@@ -9,7 +9,7 @@ from .models import Json
 from .routers import Request, Routers
 
 # These speak for every attempt of a call, and any other refusal only for its own.
-FINAL_CODES = ("never-entered", "dismissed", "expired")
+FINAL_CODES = ("never-entered", "dismissed", "expired", "id-in-use")
 
 
 class RepeatBudget:
@@ -24,9 +24,18 @@ class RepeatBudget:
     def earn(self) -> None:
         self._add(0.1)
 
-    async def spend(self) -> None:
+    async def spend(self, deadline: float) -> bool:
+        """Waits for a repeat's turn. It returns False at once if that would come after the deadline."""
         self._add(-1)
-        await asyncio.sleep(max(0, -self._tokens / self.PER_SECOND))
+        wait = max(0, -self._tokens / self.PER_SECOND)
+        spent = False
+        try:
+            if time.monotonic() + wait <= deadline:
+                spent = await asyncio.sleep(wait, True)
+        finally:
+            if not spent:
+                self._add(1)
+        return spent
 
     def _add(self, tokens: float) -> None:
         now = time.monotonic()
@@ -39,8 +48,11 @@ class Repeater:
         self._routers = routers
         self._budget = RepeatBudget()
 
-    async def send(self, request: Request, patience: float, *, perishable: bool = False) -> Json:
-        """A `perishable` call, as a new order is, ends at a 429 or once each router has refused it, unless in doubt."""
+    async def send(self, request: Request, patience: float, *, perishable: bool = False, partly: bool = False) -> Json:
+        """A `perishable` call, as a new order is, ends at a 429 or once each router has refused it, unless in doubt.
+
+        With `partly`, it is enough that some shards have saved it.
+        """
         deadline = time.monotonic() + patience
         in_doubt = False
         pause = 0.05
@@ -50,23 +62,28 @@ class Repeater:
         while not (answer := await self._routers.attempt(url, request)).ok:
             tried.add(url)
             problem = answer.status, answer.code, answer.detail
+            if partly and answer.body.get("shardsWithIt"):
+                break
             if answer.body.get("lost"):
                 raise OutcomeUnknown(*problem)
             if answer.code in FINAL_CODES:
                 raise Refused(*problem)
-            in_doubt |= answer.leaves_doubt and request.decided is not None
+            in_doubt |= answer.leaves_doubt and request.method != "GET"
             judged = 400 <= answer.status < 500
-            if perishable:
-                again = in_doubt or (not judged and len(tried) < len(self._routers.urls))
-            else:
-                again = not judged or answer.status == 429
-            if not again or time.monotonic() > deadline:
-                raise (OutcomeUnknown if in_doubt else Refused)(*problem)
+            failure = (OutcomeUnknown if in_doubt else Refused)(*problem)
             if not judged:
                 self._routers.leave(url)
-                url = self._routers.after(url)
+            untried = self._routers.other_than(tried)
+            may_pass = not judged or answer.status == 429
+            again = (in_doubt or (not judged and untried)) if perishable else may_pass
+            if not again or time.monotonic() > deadline:
+                raise failure
             await asyncio.sleep(random.uniform(pause / 2, pause))
             pause = min(1.0, 2 * pause)
-            if not request.urgent:
-                await self._budget.spend()
+            # Moving off a dead router repeats no router's work.
+            free = request.urgent or (not answer.status and untried)
+            if not free and not await self._budget.spend(deadline):
+                raise failure
+            if not judged:
+                url = self._routers.other_than(tried) or self._routers.current
         return answer.body

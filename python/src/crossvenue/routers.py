@@ -4,7 +4,7 @@ import asyncio
 import json
 import ssl
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, field
 from datetime import UTC, datetime, timedelta
 from decimal import Decimal
@@ -90,6 +90,8 @@ class Routers:
 
         self.urls = [url.strip().rstrip("/") for url in urls]
         self.current = self.urls[0]
+        self._silent: set[str] = set()
+        """While no router serves, those that did not answer their last probe."""
         self._usual = session()
         self._urgent = session()
         self._origin = datetime.min.replace(tzinfo=UTC)
@@ -102,10 +104,13 @@ class Routers:
     def leave(self, url: str) -> None:
         """Goes on to the next router, unless another call has already left this one."""
         if url == self.current:
-            self.current = self.after(url)
+            self.current = self.other_than([url]) or url
 
-    def after(self, url: str) -> str:
-        return self.urls[(self.urls.index(url) + 1) % len(self.urls)]
+    def other_than(self, tried: Collection[str]) -> str | None:
+        """The router to try next, or None once all that may answer have been tried."""
+        start = self.urls.index(self.current)
+        in_turn = self.urls[start:] + self.urls[:start]
+        return next((url for url in in_turn if url not in tried and url not in self._silent), None)
 
     def now(self) -> datetime:
         return self._origin + timedelta(seconds=time.monotonic())
@@ -120,7 +125,7 @@ class Routers:
     async def find(self, patience: float) -> None:
         """Returns once a router with a leader in reach has told the time."""
         deadline = time.monotonic() + patience
-        while not await self._probe():
+        while not await self._choose():
             if time.monotonic() > deadline:
                 raise Refused(0, "no-leader", f"no router has a leader in reach; {self._last_probe}")
             await asyncio.sleep(0.1)
@@ -128,21 +133,46 @@ class Routers:
     async def watch(self) -> None:
         while True:
             await asyncio.sleep(1)
-            await self._probe()
+            await self._choose()
 
-    async def _probe(self) -> bool:
-        url, asked = self.current, time.monotonic()
+    async def _choose(self) -> bool:
+        """Prefers a router that serves every shard, then one that has some leader in reach. Returns whether one has."""
+        answers = dict([await self._probe(self.current)])
+        if not any(answer.body.get("serving") for answer in answers.values()):
+            answers |= await self._probe_until_one_serves([url for url in self.urls if url not in answers])
+        serving = [url for url, answer in answers.items() if answer.body.get("serving")]
+        best = serving or [url for url, answer in answers.items() if answer.body.get("leaderInReach")]
+        self._silent = {url for url, answer in answers.items() if best and not serving and not answer.status}
+        if best and self.current not in best:
+            self.current = best[0]
+        return any(answer.body.get("leaderInReach") for answer in answers.values())
+
+    async def _probe_until_one_serves(self, urls: Sequence[str]) -> dict[str, Answer]:
+        """All are asked at once, so that silent ones hold up no other."""
+        answers = {}
+        async with asyncio.TaskGroup() as group:
+            probes = [group.create_task(self._probe(url)) for url in urls]
+            for probe in asyncio.as_completed(probes):
+                url, answer = await probe
+                answers[url] = answer
+                if answer.body.get("serving"):
+                    break
+            for task in probes:
+                task.cancel()
+        return answers
+
+    async def _probe(self, url: str) -> tuple[str, Answer]:
+        asked = time.monotonic()
         answer = await self.attempt(url, Request("GET", "/v1/status"), PROBE_SECONDS)
         self._last_probe = f"{url} gave {answer.detail or answer.status}"
-        if not answer.body.get("serving"):
-            self.leave(url)
-        if not answer.body.get("leaderInReach"):
-            return False
+        if answer.body.get("leaderInReach"):
+            self._set_clock(datetime.fromisoformat(answer.body["time"]), asked)
+        return url, answer
+
+    def _set_clock(self, told: datetime, asked: float) -> None:
         # A slow answer has wide bounds, so it leaves a good reading alone.
-        told = datetime.fromisoformat(answer.body["time"])
         earliest, latest = told - timedelta(seconds=time.monotonic()), told - timedelta(seconds=asked)
         self._origin = min(latest, max(earliest, self._origin))
-        return True
 
     async def attempt(self, url: str, request: Request, seconds: float = ANSWER_SECONDS) -> Answer:
         headers = {"Crossvenue-Decided": time_text(request.decided)} if request.decided else {}

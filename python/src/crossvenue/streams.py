@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import AsyncGenerator, Callable, Mapping, Sequence
+from collections.abc import AsyncGenerator, Awaitable, Callable, Mapping, Sequence
 from contextlib import aclosing, suppress
 
 import aiohttp
@@ -16,14 +16,22 @@ SILENCE_SECONDS = 4.0
 STALE_SECONDS = 3.0
 
 # A refused upgrade's body cannot be read, so its code follows from its status.
-REFUSALS = {400: "invalid", 401: "bad-key", 403: "forbidden", 404: "not-found", 429: "too-many"}
+REFUSALS = {400: "invalid", 401: "bad-key", 403: "forbidden", 404: "not-found", 414: "url-too-long", 429: "too-many"}
+
+
+def _refusal(status: int, path: str, query: Mapping[str, str]) -> Refused:
+    return Refused(status, REFUSALS.get(status, "invalid"), f"{path} refused {dict(query)}")
 
 
 async def messages(routers: Routers, path: str, query: Callable[[], Mapping[str, str]]) -> AsyncGenerator[Json, None]:
-    url = routers.current
+    """A 429 speaks of one router alone, so it is raised only once every router that answers has given it."""
+    statuses: dict[str, int] = {}
     while True:
+        url = routers.other_than(statuses) or routers.current
+        statuses[url] = 0
         try:
             async with await routers.open_socket(url, path, query()) as socket:
+                statuses[url] = 101
                 idle_beats = 0
                 while idle_beats < SILENCE_SECONDS:
                     frame = await socket.receive(SILENCE_SECONDS)
@@ -34,11 +42,15 @@ async def messages(routers: Routers, path: str, query: Callable[[], Mapping[str,
                         idle_beats = 0 if message["serving"] else idle_beats + 1
                     yield message
         except aiohttp.WSServerHandshakeError as error:
-            if error.status in REFUSALS:
-                raise Refused(error.status, REFUSALS[error.status], f"{path} refused {dict(query())}") from None
+            statuses[url] = error.status
+            if 400 <= error.status < 500 and error.status not in (408, 429):
+                raise _refusal(error.status, path, query()) from None
         except (aiohttp.ClientError, OSError):
             pass
-        url = routers.after(url)
+        if not routers.other_than(statuses):
+            if set(statuses.values()) - {0} == {429}:
+                raise _refusal(429, path, query())
+            statuses.clear()
         await asyncio.sleep(0.2)
 
 
@@ -87,18 +99,32 @@ class OrderStream:
 
 
 async def latest_books(
-    routers: Routers, contracts: Sequence[str], view: Mapping[str, str]
+    routers: Routers, contracts: Sequence[str], view: Mapping[str, str], exists: Callable[[str], Awaitable[bool]]
 ) -> AsyncGenerator[Book, None]:
     """A task reads ahead, so that a slow caller gets the latest book, and not those that waited in the socket."""
     waiting: dict[str, Json] = {}
     heard = dict.fromkeys(contracts, time.monotonic())
     news = asyncio.Event()
 
+    names = list(contracts)
+
     async def read() -> None:
-        async for book in messages(routers, "/v1/book-stream", lambda: {"contracts": ",".join(contracts), **view}):
-            waiting[book["contract"]] = book
-            heard[book["contract"]] = time.monotonic()
-            news.set()
+        begun = False
+        while True:
+            try:
+                async for book in messages(routers, "/v1/book-stream", lambda: {"contracts": ",".join(names), **view}):
+                    begun = True
+                    waiting[book["contract"]] = book
+                    heard[book["contract"]] = time.monotonic()
+                    news.set()
+            except Refused as refusal:
+                # A name that was unknown from the start is a mistake. Any other has been retired since.
+                if refusal.status != 404 or not begun:
+                    raise
+                names[:] = [name for name in names if await exists(name)]
+                if not names:
+                    raise
+                await asyncio.sleep(0.2)
 
     reader = asyncio.create_task(read())
     try:

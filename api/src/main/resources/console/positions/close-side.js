@@ -14,6 +14,8 @@ export class CloseSide {
   #parts = [];
   /** Other firms' levels that can be traded, on any venue. @type {Level[]} */
   #levels = [];
+  /** What the router measures the limit on distance from. @type {string | null} */
+  #market = null;
   #label = tag("span");
   #preview = tag("p.faint");
 
@@ -42,13 +44,14 @@ export class CloseSide {
     return sum(this.#taken().map(({ size }) => size));
   }
 
-  /** Whether the limit reaches further than this past the best price. @param {number} distance */
+  /** Whether the limit reaches further than this past the market. @param {number} distance */
   reachesPast(distance) {
-    return this.#levels.some((level) => this.sign * (micros(this.limit) - micros(level.price)) > micros(String(distance)));
+    return this.#market !== null && this.sign * (micros(this.limit) - micros(this.#market)) > micros(String(distance));
   }
 
-  /** @param {Record<string, number>} byVenue @param {{bids: Level[], asks: Level[]}} book */
-  follow(byVenue, { bids, asks }) {
+  /** @param {Record<string, number>} byVenue @param {{bids: Level[], asks: Level[], marketToBuy?: string | null, marketToSell?: string | null}} book */
+  follow(byVenue, { bids, asks, marketToBuy, marketToSell }) {
+    this.#market = (this.side === "buy" ? marketToBuy : marketToSell) ?? null;
     this.#parts = Object.entries(byVenue).flatMap(([venue, size]) => (this.sign * size < 0 ? [[venue, Math.abs(size)]] : []));
     this.#levels = (this.side === "buy" ? asks : bids).filter(({ size, own, limitToTake }) => size > own && limitToTake !== null);
   }

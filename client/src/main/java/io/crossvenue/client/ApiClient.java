@@ -181,9 +181,24 @@ public final class ApiClient {
         return json(new Request("POST", path, JSON_TYPE, bytes(order), first, ANSWER, true), false);
     }
 
-    /** A PUT that must leave a silent router quickly. Each attempt is a decision of its own, so none says when it was made. */
+    /**
+     * A PUT that silent routers must not hold up, so all the others are asked at once if the first does not take it soon.
+     * Each attempt is a decision of its own, so none says when it was made.
+     */
     public void renew(String path, JsonNode body, Duration patience) throws IOException, InterruptedException {
-        json(new Request("PUT", path, JSON_TYPE, bytes(body), null, patience, false), false);
+        Request request = new Request("PUT", path, JSON_TYPE, bytes(body), null, patience, false);
+        Map.Entry<Integer, HttpResponse<String>> best = Hedge.first(
+                routers.size(),
+                current,
+                patience.dividedBy(3),
+                router -> exchange(build(request, router), () -> 0, BodyHandlers.ofString()));
+        current = best.getKey();
+        HttpResponse<String> answer = best.getValue();
+        if (answer.statusCode() >= 500) {
+            throw new IOException(detail(answer));
+        } else if (answer.statusCode() >= 300) {
+            throw refused(answer);
+        }
     }
 
     /** Sends the latest change, or a part of it, in another form. It keeps its date. */
@@ -216,8 +231,18 @@ public final class ApiClient {
                 file.toFile()::length);
     }
 
-    /** Each call tries the next router. */
-    public CompletableFuture<WebSocket> openSocket(String path, WebSocket.Listener listener) {
+    public int routerCount() {
+        return routers.size();
+    }
+
+    /** Each call tries the next router that answers. */
+    public CompletableFuture<WebSocket> openSocket(String path, WebSocket.Listener listener)
+            throws InterruptedException {
+        try {
+            current = survey(routers).any(current).router();
+        } catch (IOException e) {
+            return CompletableFuture.failedFuture(e);
+        }
         URI uri = URI.create(routers.get(current).replaceFirst("http", "ws") + path);
         current = (current + 1) % routers.size();
         return http.newWebSocketBuilder()
@@ -271,7 +296,7 @@ public final class ApiClient {
                     requireAwake();
                 }
                 answer = exchange(
-                        build(request),
+                        build(request, current),
                         received,
                         head -> (head.statusCode() < 300 ? success : BodyHandlers.ofString()).apply(head));
             } catch (IOException e) {
@@ -336,8 +361,8 @@ public final class ApiClient {
         return new Refused(problem(answer).path("code").asText(), detail(answer));
     }
 
-    private HttpRequest build(Request request) {
-        HttpRequest.Builder builder = HttpRequest.newBuilder(URI.create(routers.get(current) + request.path()))
+    private HttpRequest build(Request request, int router) {
+        HttpRequest.Builder builder = HttpRequest.newBuilder(URI.create(routers.get(router) + request.path()))
                 .timeout(request.patience())
                 .headers("Authorization", authorization, "Content-Type", request.type())
                 .method(request.method(), request.body());

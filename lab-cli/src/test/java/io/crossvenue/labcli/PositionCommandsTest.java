@@ -55,6 +55,26 @@ class PositionCommandsTest {
     }
 
     @Test
+    void oppositePartsOverThePositionLimitCloseInTurnsAndNeitherClosesAlone() throws Exception {
+        CLUSTER.setBook("alder", "C8", "0.49 5000", "0.51 5000");
+        CLUSTER.setBook("birch", "C8", "0.48 5000", "");
+        terminal.await("book C8", "alder 0.51");
+        terminal.await("book C8", "birch 0.48");
+        terminal.ok("admin trader hedged");
+        terminal.ok("admin limits --trader hedged --position 300");
+        terminal.ok("admin adjust hedged C8 alder 850 0.25 --id hedged-long");
+        terminal.ok("admin adjust hedged C8 birch -800 0.25 --id hedged-short");
+
+        assertThat(terminal.refused("close C8 --trader hedged")).contains(" 800 on alder", "-800 on birch");
+
+        CLUSTER.setBook("birch", "C8", "0.48 5000", "0.52 5000");
+        terminal.await("book C8", "birch 0.52");
+        terminal.ok("close C8 --trader hedged");
+        assertThat(terminal.json("admin positions --trader hedged").at("/positions/0/byVenue"))
+                .hasToString("{\"alder\":0,\"birch\":0}");
+    }
+
+    @Test
     void aCloseWithNoPriceGoesAsFarAsTheLimitOnDistanceAllows() throws Exception {
         CLUSTER.setBook("alder", "C3", "0.40 500", "0.50 500");
         terminal.await("book C3", "alder 0.50");

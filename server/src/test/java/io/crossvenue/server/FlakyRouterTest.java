@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -43,6 +44,47 @@ class FlakyRouterTest {
         assertThat(run.exit()).isEqualTo(1);
         assertThat(run.err()).contains("This key may have been saved");
         assertThat(hashes).containsOnly(Keys.hash(run.out().strip()));
+    }
+
+    @Test
+    @Timeout(120)
+    void aRenewalReachesALiveRouterWithoutWaitingForEachFrozenOne() throws Exception {
+        for (int i = 0; i < 20; i++) {
+            routers.addFrozen();
+        }
+        routers.add(savingAKey(200));
+
+        new ApiClient(routers.urls, "k", null)
+                .renew("/v1/leases/mine", ApiClient.JSON.createObjectNode(), Duration.ofSeconds(9));
+
+        assertThat(hashes).hasSize(1);
+    }
+
+    @Test
+    void aStreamIsRefusedOnlyOnceEveryRouterIsFull() throws IOException {
+        List<Integer> asked = new CopyOnWriteArrayList<>();
+        HttpHandler full = exchange -> {
+            boolean upgrade = exchange.getRequestURI().getPath().endsWith("stream");
+            if (upgrade) {
+                asked.add(exchange.getLocalAddress().getPort());
+            }
+            answer(exchange, upgrade ? 429 : 200, "{\"detail\":\"too many streams\"}");
+        };
+
+        assertThat(run("book C0 --watch", full, full, full).err()).contains("too many streams");
+        assertThat(asked).hasSize(3);
+    }
+
+    @Test
+    void aRequoteTakesAFraction() throws IOException {
+        List<String> sizes = new CopyOnWriteArrayList<>();
+
+        run("requote A=11.5 B=12@0.4", exchange -> {
+            sizes.addAll(ApiClient.JSON.readTree(exchange.getRequestBody()).findValuesAsText("size"));
+            answer(exchange, 200, "{}");
+        });
+
+        assertThat(sizes).containsExactly("11.5", "12");
     }
 
     @Test

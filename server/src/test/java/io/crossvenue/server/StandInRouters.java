@@ -17,7 +17,7 @@ final class StandInRouters implements AutoCloseable {
     static final Instant TIME = Instant.parse("2040-01-01T00:00:00Z");
 
     private final List<HttpServer> routers = new ArrayList<>();
-    private final List<String> urls = new ArrayList<>();
+    final List<String> urls = new ArrayList<>();
 
     /** It has a leader in reach, and its clock stands at {@link #TIME}. */
     StandInRouters add(HttpHandler calls) throws IOException {

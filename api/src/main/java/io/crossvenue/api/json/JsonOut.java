@@ -110,6 +110,10 @@ public final class JsonOut {
         return money(name, price * Dollars.MICROS_PER_PRICE_UNIT);
     }
 
+    public JsonOut priceOrNull(String name, @Nullable Integer price) {
+        return price == null ? nothing(name) : price(name, price);
+    }
+
     public JsonOut money(String name, long micros) {
         openText(name).dollars(micros);
         return closed('"');

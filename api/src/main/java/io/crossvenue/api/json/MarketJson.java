@@ -19,6 +19,8 @@ public final class MarketJson {
     public static JsonOut.Shape<MergedBook> book(String contract, Outcome outcome, List<String> loggedOn) {
         return (out, book) -> out.text("contract", contract)
                 .word("outcome", outcome)
+                .priceOrNull("marketToBuy", book.market().toBuy())
+                .priceOrNull("marketToSell", book.market().toSell())
                 .list("bids", book.bids(), MarketJson::row)
                 .list("asks", book.asks(), MarketJson::row)
                 .list(
@@ -60,13 +62,7 @@ public final class MarketJson {
 
     private static void row(JsonOut out, MergedBook.Row row) {
         level(out, row.level());
-        out.size("own", row.own());
-        Integer limitToTake = row.limitToTake();
-        if (limitToTake == null) {
-            out.nothing("limitToTake");
-        } else {
-            out.price("limitToTake", limitToTake);
-        }
+        out.size("own", row.own()).priceOrNull("limitToTake", row.limitToTake());
     }
 
     static void level(JsonOut out, Level level) {

@@ -32,7 +32,8 @@ class BookFeedTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 49, 50, 99, 100})
     void aBookComesAboutOnceASecondBesideAsManyDeepOnesAsAreLetIn(int depth) {
-        front.onBook = () -> CompletableFuture.completedFuture(new MergedBook(List.of(), List.of(), List.of()));
+        front.onBook = () -> CompletableFuture.completedFuture(
+                new MergedBook(List.of(), List.of(), List.of(), MergedBook.Market.NONE));
         follow("plain", new BookFeed.Topic("C0", Outcome.YES, 10), countingThread());
         BookReaders others = new BookReaders(loop, feed);
         assertThatExceptionOfType(Refusal.class)

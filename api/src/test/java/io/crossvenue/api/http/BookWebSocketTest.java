@@ -144,7 +144,8 @@ class BookWebSocketTest {
     private void answer(int size, int levels) throws InterruptedException {
         MergedBook.Row row = new MergedBook.Row(new Level("alder", 5_000, 500_000, Sizes.of(size)), 0, null);
         CompletableFuture<MergedBook> read = reads.take();
-        server.onLoop(() -> read.complete(new MergedBook(Collections.nCopies(levels, row), List.of(), List.of())));
+        server.onLoop(() -> read.complete(
+                new MergedBook(Collections.nCopies(levels, row), List.of(), List.of(), MergedBook.Market.NONE)));
     }
 
     /** It reads nothing until the test asks it to. */

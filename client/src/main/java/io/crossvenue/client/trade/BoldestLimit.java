@@ -27,12 +27,14 @@ final class BoldestLimit {
         this.distance = distance;
     }
 
-    /** As a price of YES. Empty if there is no price to measure from. */
+    /** As a price of YES. Empty if no venue where it is held has a price that can be traded. */
     Optional<String> of(boolean buys) throws IOException, InterruptedException {
         JsonNode book = api.get("/v1/books/" + ApiClient.escape(contract));
         boolean limited = distance.signum() != 0;
+        JsonNode market = book.path(buys ? "marketToBuy" : "marketToSell");
         BigDecimal reach = limited ? distance : DEFAULT_REACH;
-        return (limited ? market(book, buys) : bestWhereHeld(book, buys))
+        return bestWhereHeld(book, buys)
+                .map(best -> limited && market.isTextual() ? new BigDecimal(market.asText()) : best)
                 .map(price -> buys
                         ? price.add(reach).min(BigDecimal.ONE)
                         : price.subtract(reach).max(BigDecimal.ZERO))
@@ -44,13 +46,6 @@ final class BoldestLimit {
                         .valueStream()
                         .filter(level -> heldOn.contains(level.path("venue").asText())))
                 .min(buys ? Comparator.naturalOrder() : Comparator.reverseOrder());
-    }
-
-    /** Other firms' best price to take. With none, the router measures from their best price on the order's own side. */
-    private static Optional<BigDecimal> market(JsonNode book, boolean buys) {
-        Optional<BigDecimal> ask = others(book.path("asks").valueStream()).min(Comparator.naturalOrder());
-        Optional<BigDecimal> bid = others(book.path("bids").valueStream()).max(Comparator.naturalOrder());
-        return buys ? ask.or(() -> bid) : bid.or(() -> ask);
     }
 
     private static Stream<BigDecimal> others(Stream<JsonNode> levels) {

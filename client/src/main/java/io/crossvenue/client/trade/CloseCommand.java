@@ -2,7 +2,9 @@ package io.crossvenue.client.trade;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.crossvenue.client.ApiClient;
+import io.crossvenue.client.Refused;
 import io.crossvenue.core.Refusal;
+import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Terms;
 import java.io.IOException;
@@ -56,8 +58,8 @@ public final class CloseCommand extends OrderCommands.Waiting {
         if (parts.isEmpty()) {
             err().println("crossvenue: nothing is held in " + contract);
         }
-        close(api, false, parts);
-        close(api, true, parts);
+        TradersLimits limits = new TradersLimits(api, trader);
+        unwind(new Leg(api, false, parts, limits), new Leg(api, true, parts, limits));
         Map<String, BigDecimal> left = noWait ? Map.of() : parts(api);
         if (!left.isEmpty()) {
             err().println(left.entrySet().stream()
@@ -68,44 +70,92 @@ public final class CloseCommand extends OrderCommands.Waiting {
     }
 
     /**
-     * Closes the parts on one side, in as many orders as the limit on size calls for. All have the first one's price, or
-     * together they could go further than the limit on distance allows.
+     * The side that reduces the net position goes next, so opposite parts take turns. Once the market has stopped one side,
+     * the other goes only as far as flat, unless the user has given a price.
      */
-    private void close(ApiClient api, boolean buys, Map<String, BigDecimal> parts)
-            throws IOException, InterruptedException {
-        Set<String> venues = parts.keySet().stream()
-                .filter(venue ->
-                        buys == (parts.getOrDefault(venue, BigDecimal.ZERO).signum() < 0))
-                .collect(Collectors.toSet());
-        long left = venues.stream()
-                .map(parts::get)
-                .map(BigDecimal::abs)
-                .reduce(BigDecimal.ZERO, BigDecimal::add)
-                .setScale(0, RoundingMode.CEILING)
-                .longValueExact();
-        if (left == 0) {
-            return;
+    private void unwind(Leg sales, Leg purchases) throws IOException, InterruptedException {
+        while (sales.canGoOn() || purchases.canGoOn()) {
+            boolean sells = sales.canGoOn() && (sales.left >= purchases.left || !purchases.canGoOn());
+            Leg next = sells ? sales : purchases;
+            Leg other = sells ? purchases : sales;
+            long most = other.canGoOn() || limit != null ? next.left : next.left - other.left;
+            if (most <= 0) {
+                return;
+            }
+            next.trade(most);
         }
-        TradersLimits limits = new TradersLimits(api, trader);
-        long allowed = limits.get("orderSize").longValue();
-        long sizeMax = Math.min(allowed == 0 ? left : allowed, Sizes.whole(Terms.SIZE_MAX));
-        BoldestLimit boldest = new BoldestLimit(api, contract, venues, limits.get("distance"));
-        String price = limit;
-        for (; left > 0; left -= sizeMax) {
-            long size = Math.min(left, sizeMax);
-            JsonNode saved = price == null ? submitAtMarket(api, buys, size, boldest) : submit(api, buys, size, price);
+    }
+
+    /**
+     * The parts on one side. All their orders have the first one's price, or together they could go further than the limit
+     * on distance allows.
+     */
+    private final class Leg {
+        private final ApiClient api;
+        private final boolean buys;
+        private final Set<String> venues;
+        private final BoldestLimit boldest;
+        private @Nullable String price = limit;
+        private long sizeMax;
+        private long left;
+        private boolean stopped;
+
+        Leg(ApiClient api, boolean buys, Map<String, BigDecimal> parts, TradersLimits limits)
+                throws IOException, InterruptedException {
+            this.api = api;
+            this.buys = buys;
+            venues = parts.entrySet().stream()
+                    .filter(part -> buys == (part.getValue().signum() < 0))
+                    .map(Map.Entry::getKey)
+                    .collect(Collectors.toSet());
+            left = whole(venues.stream().map(parts::get).map(BigDecimal::abs).reduce(BigDecimal.ZERO, BigDecimal::add));
+            long allowed = limits.get("orderSize").longValue();
+            sizeMax = Math.min(allowed == 0 ? left : allowed, Sizes.whole(Terms.SIZE_MAX));
+            boldest = new BoldestLimit(api, contract, venues, limits.get("distance"));
+            if (left > 0 && price == null && boldest.of(buys).isEmpty()) {
+                stopWithoutPrice();
+            }
+        }
+
+        boolean canGoOn() {
+            return left > 0 && !stopped;
+        }
+
+        /** Sends one order. If a position limit refuses it, the next is half as large. */
+        void trade(long most) throws IOException, InterruptedException {
+            long size = Math.min(most, sizeMax);
+            JsonNode saved;
+            try {
+                saved = price == null ? submitAtMarket(api, buys, size, boldest) : submit(api, buys, size, price);
+            } catch (Refused refused) {
+                sizeMax = size / 2;
+                if (sizeMax > 0
+                        && (refused.is(RefusalCode.POSITION_LIMIT) || refused.is(RefusalCode.DESK_POSITION_LIMIT))) {
+                    return;
+                }
+                throw refused;
+            }
             if (saved == null) {
-                err().println("crossvenue: there is no price at which to " + (buys ? "buy" : "sell") + " on "
-                        + String.join(" or ", venues));
-                failAfterwards();
+                stopWithoutPrice();
                 return;
             }
             JsonNode order = follow(api, saved, OrderCommands::isFinal);
-            if (!noWait && order.path("filled").longValue() < size) {
-                return;
-            }
+            long filled = noWait ? size : whole(order.path("filled").decimalValue());
+            left -= filled;
+            stopped = filled < size;
             price = order.path("limit").asText();
         }
+
+        private void stopWithoutPrice() {
+            err().println("crossvenue: there is no price at which to " + (buys ? "buy" : "sell") + " on "
+                    + String.join(" or ", venues));
+            failAfterwards();
+            stopped = true;
+        }
+    }
+
+    private static long whole(BigDecimal size) {
+        return size.setScale(0, RoundingMode.CEILING).longValueExact();
     }
 
     /** Null if there is no price. */

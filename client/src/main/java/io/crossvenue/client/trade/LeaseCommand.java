@@ -5,6 +5,7 @@ import io.crossvenue.client.ApiClient;
 import io.crossvenue.client.ApiCommand;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -34,8 +35,10 @@ public final class LeaseCommand extends ApiCommand {
                 api.call("PUT", path, body),
                 (out, held) -> out.line(held, "Lease {name} lapses {ttlMs} ms after " + until + "."));
         out().flush();
+        long triedNs = System.nanoTime();
         while (keep) {
-            Thread.sleep(ttlMillis / 5);
+            TimeUnit.NANOSECONDS.sleep(triedNs + TimeUnit.MILLISECONDS.toNanos(ttlMillis / 5) - System.nanoTime());
+            triedNs = System.nanoTime();
             try {
                 api.renew(path, body, Duration.ofMillis(ttlMillis / 3));
             } catch (IOException e) {

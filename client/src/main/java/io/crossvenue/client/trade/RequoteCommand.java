@@ -7,6 +7,7 @@ import io.crossvenue.client.ApiClient;
 import io.crossvenue.client.ApiCommand;
 import io.crossvenue.client.OutcomeUnknown;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -17,7 +18,7 @@ import picocli.CommandLine.Parameters;
 /** Amends several orders in one request. */
 @Command(name = "requote", description = "Change the sizes or limits of several orders in one request.")
 public final class RequoteCommand extends ApiCommand {
-    private static final Pattern CHANGE = Pattern.compile("([^=]+)=(?=.)([0-9]{1,9})?(?:@(.+))?");
+    private static final Pattern CHANGE = Pattern.compile("([^=]+)=(?=.)([0-9]{0,9}\\.?[0-9]{1,9})?(?:@(.+))?");
 
     @Parameters(
             arity = "1..*",
@@ -47,7 +48,7 @@ public final class RequoteCommand extends ApiCommand {
                     .addObject()
                     .put("orderId", parts.group(1))
                     .put("amendId", id + "-" + amendments.size())
-                    .put("size", parts.group(2) == null ? null : Long.valueOf(parts.group(2)))
+                    .put("size", parts.group(2) == null ? null : new BigDecimal(parts.group(2)))
                     .put("limit", parts.group(3));
         }
         JsonNode answer;

@@ -19,6 +19,9 @@ final class StreamReader {
     private static final long SILENCE_NS = TimeUnit.SECONDS.toNanos(4);
     private static final long DELAY_MILLIS = 250;
 
+    /** The limits on streams are each router's own. */
+    private static final int FULL = 429;
+
     private StreamReader() {}
 
     /** Hears each message, and says whether it wants another. */
@@ -30,10 +33,12 @@ final class StreamReader {
     static void read(ApiClient api, Supplier<String> path, PrintWriter err, Listener listener)
             throws IOException, InterruptedException {
         api.get("/v1/me");
+        int fullInARow = 0;
         while (true) {
             Inbox inbox = new Inbox();
             try {
                 WebSocket socket = api.openSocket(path.get(), inbox).get();
+                fullInARow = 0;
                 try {
                     if (!follow(socket, inbox, listener)) {
                         return;
@@ -44,7 +49,8 @@ final class StreamReader {
                 }
             } catch (ExecutionException e) {
                 if (e.getCause() instanceof WebSocketHandshakeException refused
-                        && refused.getResponse().statusCode() < 500) {
+                        && refused.getResponse().statusCode() < 500
+                        && (refused.getResponse().statusCode() != FULL || ++fullInARow >= api.routerCount())) {
                     throw new IllegalStateException(
                             ApiClient.JSON
                                     .readTree(

@@ -5,14 +5,16 @@ import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.lead.liquidity.Liquidity;
 import io.crossvenue.core.lead.liquidity.MarketMemory;
 import io.crossvenue.core.lead.liquidity.MarketPrice;
-import io.crossvenue.core.ledger.LastMarket;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.plan.MergedBook;
+import java.util.Optional;
 import java.util.OptionalInt;
+import org.jspecify.annotations.Nullable;
 
 /** The limit on how far an order may reach past the market. */
 final class DistanceCheck {
@@ -34,11 +36,28 @@ final class DistanceCheck {
                                 + contract);
             }
         }
-        LastMarket last = MarketMemory.logged(ledger, liquidity, contract);
-        if (last != null) {
-            boolean buysYes = terms.outcome().side(terms.side(), Outcome.YES) == Side.BUY;
-            requireNear(Outcome.YES.price(buysYes ? last.toBuy() : last.toSell(), terms.outcome()), terms, allowed);
-        }
+        logged(liquidity, ledger, contract, terms.outcome().side(terms.side(), Outcome.YES))
+                .ifPresent(yes -> requireNear(Outcome.YES.price(yes, terms.outcome()), terms, allowed));
+    }
+
+    /** What {@link #require} would now measure from, for YES. */
+    static MergedBook.Market market(Liquidity liquidity, Ledger ledger, String contract) {
+        return new MergedBook.Market(
+                price(liquidity, ledger, contract, Side.BUY), price(liquidity, ledger, contract, Side.SELL));
+    }
+
+    private static @Nullable Integer price(Liquidity liquidity, Ledger ledger, String contract, Side side) {
+        return new MarketPrice(liquidity, contract, Outcome.YES, side)
+                .seen().stream()
+                        .boxed()
+                        .findFirst()
+                        .or(() -> logged(liquidity, ledger, contract, side))
+                        .orElse(null);
+    }
+
+    private static Optional<Integer> logged(Liquidity liquidity, Ledger ledger, String contract, Side yesSide) {
+        return Optional.ofNullable(MarketMemory.logged(ledger, liquidity, contract))
+                .map(last -> yesSide == Side.BUY ? last.toBuy() : last.toSell());
     }
 
     private static void requireNear(int market, Terms terms, int allowed) {

@@ -40,6 +40,7 @@ import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.plan.ListingState;
+import io.crossvenue.core.plan.MergedBook;
 import io.crossvenue.core.plan.OwnSizes;
 import io.crossvenue.core.plan.Quote;
 import java.util.ArrayList;
@@ -366,6 +367,10 @@ public final class Leader {
     /** See {@link Liquidity#isMarket}. A standby knows it too. */
     public boolean isMarket(Book book) {
         return liquidity.isMarket(book);
+    }
+
+    public MergedBook.Market market(String contract) {
+        return DistanceCheck.market(liquidity, proposals.ledger(), contract);
     }
 
     /** See {@link MarkPrice}. A standby knows it too. */

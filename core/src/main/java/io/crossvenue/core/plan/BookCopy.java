@@ -18,6 +18,7 @@ import java.util.function.Predicate;
 public final class BookCopy {
 
     private final List<OnVenue> venues = new ArrayList<>();
+    private final MergedBook.Market market;
 
     /** Only the book's listing is read later, and that never changes. */
     private record OnVenue(Book book, ListingRules rules, ListingState state, boolean tradable, Half bids, Half asks) {}
@@ -33,7 +34,14 @@ public final class BookCopy {
         }
     }
 
-    public BookCopy(List<Book> books, Predicate<Book> tradable, OwnSizes own, Desk desk, long wallMicros) {
+    public BookCopy(
+            List<Book> books,
+            Predicate<Book> tradable,
+            OwnSizes own,
+            MergedBook.Market ofYes,
+            Desk desk,
+            long wallMicros) {
+        market = ofYes;
         for (Book book : books) {
             Contract contract = desk.contract(book.contract());
             ListingRules rules = book.rulesUnder(desk, wallMicros);
@@ -52,7 +60,8 @@ public final class BookCopy {
         return new MergedBook(
                 levels(outcome, Side.SELL, depth, limits),
                 levels(outcome, Side.BUY, depth, limits),
-                venues.stream().map(OnVenue::state).toList());
+                venues.stream().map(OnVenue::state).toList(),
+                market.as(outcome));
     }
 
     /** The levels that a taker on this side would meet, best net price first. */

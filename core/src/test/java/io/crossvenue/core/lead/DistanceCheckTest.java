@@ -19,6 +19,9 @@ import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
+import io.crossvenue.core.plan.BookCopy;
+import io.crossvenue.core.plan.MergedBook;
+import io.crossvenue.core.plan.TakingLimits;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
@@ -81,7 +84,20 @@ class DistanceCheckTest {
             }
         }
 
+        MergedBook.Market stated = new BookCopy(
+                        List.of(),
+                        book -> true,
+                        shard.leader.ownSizes("C", 0),
+                        shard.leader.market("C"),
+                        shard.ledger.desk(),
+                        0)
+                .merged(outcome, 1, new TakingLimits())
+                .market();
+        int boldest = side == Side.BUY ? stated.toBuy() + 500 : stated.toSell() - 500;
         Terms far = reaching.apply(9_000);
+        quote(far.with(10_00, boldest));
+        assertThatThrownBy(() -> quote(far.with(10_00, boldest + (int) side.cost(1))))
+                .hasMessageContaining("further than 0.05");
         assertThatThrownBy(() -> quote(far)).hasMessageContaining("further than 0.05");
         assertThatThrownBy(() -> shard.submit(far)).hasMessageContaining("further than 0.05");
         assertThatThrownBy(() -> shard.amend(resting, new Amendment("a", 0, far.limit())))

@@ -132,6 +132,7 @@ class LimitToTakeTest {
                         shard.market.books("C"),
                         shard.leader::isMarket,
                         shard.leader.ownSizes("C", now),
+                        shard.leader.market("C"),
                         shard.ledger.desk(),
                         now)
                 .merged(outcome, MergedBook.WHOLE, limits);

@@ -611,6 +611,7 @@ class OwnOrdersTest {
                                 shard.market.books("C"),
                                 each::isMarket,
                                 each.ownSizes("C", now),
+                                each.market("C"),
                                 shard.ledger.desk(),
                                 now)
                         .merged(Outcome.YES, MergedBook.WHOLE, new TakingLimits())

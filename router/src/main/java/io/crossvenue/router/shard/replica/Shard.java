@@ -338,6 +338,7 @@ public final class Shard implements StateMachine {
                 market.books(contract),
                 termStart.latest().leader::isMarket,
                 termStart.latest().leader.ownSizes(contract, now),
+                termStart.latest().leader.market(contract),
                 ledger.desk(),
                 now);
     }

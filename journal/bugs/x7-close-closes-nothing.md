@@ -1,0 +1,13 @@
+# `close` closed nothing, or only one side of a hedge
+
+**Found by** model-run testers of the books and of the clients.
+
+**How it showed.** Beside a silent feed, its price was refused as too far. With 800 and -800 on two venues, and a position limit of 500, its first order was refused. With one venue out of reach, it left a flat trader short.
+
+**Cause.** It worked out the market's price again from the levels, by other rules than the router's. It sold everything before it bought anything.
+
+**Fix.** A book states `marketToBuy` and `marketToSell`, which `close` and the console now use. The side that reduces the net position goes next, and a position limit's refusal halves its orders. With no price given, once one side has stopped, the other goes only as far as flat.
+
+**Cost.** Each read of a book also finds the market's price. That was not timed.
+
+**Test.** `DistanceCheckTest.theLastPriceCountsForQuotesOrdersAndAmendments` and `PositionCommandsTest.oppositePartsOverThePositionLimitCloseInTurnsAndNeitherClosesAlone`.
