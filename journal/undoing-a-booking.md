@@ -7,12 +7,15 @@
 | Book the whole history again | It is exact, but the ledger cannot read the archive, and retention removes the history. Not tried. |
 | Record the size and cost held before each booking | It brings closed size back at its own cost. It cannot tell how much of a purchase is still held, so busting one that was sold still moves the cost of later ones. |
 | Also record a running turnover | A close takes the same share of every earlier purchase. The position adds up the logarithms of those shares, and the rise since a purchase gives the share of it that is left. We first stopped here, and a tester soon showed [errors as large as the first](bugs/bust-after-later-closes.md) with four trades. |
-| **Also list each position's latest trades** | Chosen. A correction edits the list and books it again. Every change of an order copies the list, so it holds only 100 to 128 trades. An older trade is corrected by its record, in the cost from before the list. |
+| Also list each position's last 100 trades in its row | A correction edits the list and books it again. Every change of an order copies the row, so the list was short. An older trade still went by the turnover, and a busted round trip left a wrong average. |
+| List every trade | Memory has no bound, and nor has the time of a correction. [1,000 slow busts](bugs/busts-on-a-very-large-order.md) have caused elections before. Not tried. |
+| **List the last 10,000 in pages beside the row, and call the cost unknown beyond them** | Chosen. A correction books again from its own page on, with no allocation for each trade. The turnover and its logarithms are gone. |
 
-**What is exact.** Size, cash and total profit always are. The cost equals that of the corrected history, to within rounding, as long as every corrected trade was among its position's last 100. For an older one it does if nothing else in the position has been corrected since, and, for a bust, if no later trade closes size in either history. `RandomBooksTest` checks that against a list of every booking.
+**What is exact.** Size and cash always are. The cost equals that of the corrected history, to within rounding, if the trade is listed. A shard keeps a million trades in pages, and beyond that its longest lists give way, but never their last 100. `RandomBooksTest` checks the cost against a list of every booking.
 
-**What is not.** Otherwise the rule is fixed, but a replay would split the profit differently until the position is next flat. What is left of a busted purchase comes out at its price, and the sales that had closed the rest now close other size at the present average. If there is none, they open a short at the average price of the last unbroken run of sales. A busted sale brings its contracts back at the cost that it recorded, even if their purchase has been corrected since.
+**What is unknown.** An older trade comes out exactly if nothing had been closed before the list begins. Otherwise the cost at the list's start may be anything. The position carries that doubt through its trades: each close shrinks it, and reaching zero ends it. Until it is below a millionth of a dollar, the cost and the profits are not given.
 
-**Older data.** A trade with no record is corrected by the old guess, which is also how 0.5.0's logs replay.
+**Older data.** A trade that 0.5.0 booked is corrected by the old guess, which is also how its logs replay.
 
-**Cost.** With `PositionsBenchmark 100`, which has 500,000 positions of three trades, the heap grew from 62 to 79 MB and a snapshot from 32 to 48 MB. Each further trade adds about 5 bytes, up to the list's bound. The time of an order was not measured.
+**Cost.** With `PositionsBenchmark 100`, which has 500,000 positions of three trades, the first list grew the heap from 62 to 79 MB and a snapshot from 32 to 48 MB. Each further trade adds about 5 bytes, so a shard's pages take about 5 MB at most.
+In a ledger with one position of 10,000 random trades, a bust of one of the oldest took 0.4 to 0.5 ms, and of one of the newest 0.08 ms. That is one run of 500 each, on a shared machine. The time of an order was not measured.

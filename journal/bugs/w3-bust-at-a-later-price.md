@@ -6,7 +6,7 @@
 
 **Cause.** `Cost` guessed from the present position what the trade had opened or closed.
 
-**Fix.** Each fill, correction and adjustment [records what was held before it](../undoing-a-booking.md), on its venue and overall.
+**Fix.** Each fill, correction and adjustment [records what was held before it](../undoing-a-booking.md), on its venue and overall. A correction books the later trades again. If its trade is too old for that, the cost is unknown rather than guessed.
 
 **Cost.** Fills and positions are larger. A trade that 0.5.0 booked has no record, and is still corrected by the guess.
 

@@ -16,7 +16,7 @@ public final class PositionJson {
         out.text(Words.of(by), row.name().isEmpty() ? null : row.name())
                 .size("size", row.size())
                 .sizes("byVenue", row.byVenue());
-        if (row.uncosted() > 0) {
+        if (row.carrying() > 0) {
             out.size("carried", row.carried());
         }
         out.money("cash", row.cashMicros()).money("fees", row.feesMicros());

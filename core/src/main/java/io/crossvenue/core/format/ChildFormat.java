@@ -158,7 +158,7 @@ public final class ChildFormat {
         out.time(fill.venueAtMicros(), parent.createdAtMicros());
         Basis held = fill.heldBefore();
         Basis overall = fill.heldOverall();
-        boolean both = overall != null || (held != null && (held.turnover() != 0 || held.trades() != 0));
+        boolean both = overall != null || (held != null && (held.doubtMicros() != 0 || held.trades() != 0));
         out.code(StoredCodes.LIQUIDITY.of(fill.liquidity()) | (both ? BOTH_HELD : held == null ? 0 : HELD));
         if (both) {
             boolean same = Objects.equals(held, overall);
@@ -174,7 +174,7 @@ public final class ChildFormat {
     private static void basis(ByteWriter out, Basis basis) {
         out.signedSize(basis.size())
                 .signed(basis.micros())
-                .number(basis.turnover())
+                .number(basis.doubtMicros())
                 .number(basis.trades());
     }
 

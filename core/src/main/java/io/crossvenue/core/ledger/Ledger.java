@@ -18,7 +18,7 @@ import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
-import io.crossvenue.core.position.PositionView;
+import io.crossvenue.core.position.PositionState;
 import io.crossvenue.core.position.Positions;
 import io.crossvenue.core.session.FixSession;
 import io.crossvenue.core.session.FixSessions;
@@ -129,8 +129,8 @@ public final class Ledger {
     public Supplier<LedgerState> frozenState() {
         LedgerState rest = state(desk().whole(), staging());
         Supplier<List<Order>> held = orders.frozen();
-        PositionView view = positions.view("");
-        return () -> rest.with(held.get(), rest.positions().with(view));
+        Supplier<PositionState> books = positions.frozenState();
+        return () -> rest.with(held.get(), books.get());
     }
 
     /** All but the parts that can be large: the orders, the positions and the desk. */

@@ -24,17 +24,13 @@ final class PositionFormat {
      * @param records whether to write what 0.6.0 added
      */
     static byte[] write(TraderPosition position, List<String> venues, boolean records) {
-        ByteWriter out = new ByteWriter(USUAL_BYTES + position.recent().packed().length);
+        ByteWriter out = new ByteWriter(USUAL_BYTES + position.recent().newest().packed().length);
         if (records) {
             for (byte mark : WITH_RECORDS) {
                 out.code(mark);
             }
             out.number(position.bookedMicros()).list(position.carriedOn(), ByteWriter::text);
-            RecentTrades recent = position.recent();
-            out.number(recent.first())
-                    .number(recent.count())
-                    .list(recent.before(), (to, cost) -> cost(to, cost, true))
-                    .block(recent.packed());
+            page(out, position.recent().newest());
         }
         cost(out, position.cost(), records).number(position.parts().size());
         for (TraderPosition.Part part : position.parts()) {
@@ -56,6 +52,7 @@ final class PositionFormat {
                 .toBytes();
     }
 
+    /** It lacks the {@link OlderTrades}. */
     static TraderPosition read(byte @Nullable [] bytes, List<String> venues) {
         if (bytes == null) {
             return TraderPosition.NONE;
@@ -67,9 +64,7 @@ final class PositionFormat {
         }
         long bookedMicros = records ? in.number() : 0;
         List<String> carriedOn = records ? in.list(ByteReader::text) : List.of();
-        RecentTrades recent = records
-                ? new RecentTrades(in.number(), in.intNumber(), in.list(from -> cost(from, true)), in.block())
-                : RecentTrades.NONE;
+        RecentTrades recent = records ? new RecentTrades(List.of(), page(in)) : RecentTrades.NONE;
         return new TraderPosition(
                 cost(in, records),
                 in.list(from -> new TraderPosition.Part(
@@ -85,21 +80,34 @@ final class PositionFormat {
                 recent);
     }
 
+    static byte[] writePages(List<TradePage> pages) {
+        return new ByteWriter(USUAL_BYTES).list(pages, PositionFormat::page).toBytes();
+    }
+
+    static List<TradePage> readPages(byte[] bytes) {
+        return new ByteReader(bytes).list(PositionFormat::page);
+    }
+
+    private static void page(ByteWriter out, TradePage page) {
+        out.number(page.first())
+                .number(page.count())
+                .list(page.before(), (to, cost) -> cost(to, cost, true))
+                .block(page.packed());
+    }
+
+    private static TradePage page(ByteReader in) {
+        return new TradePage(in.number(), in.intNumber(), in.list(from -> cost(from, true)), in.block());
+    }
+
     private static ByteWriter cost(ByteWriter out, Cost cost, boolean records) {
         out.signedSize(cost.size())
                 .signed(cost.basisMicros())
                 .number(cost.boughtMicros())
                 .number(cost.soldMicros());
-        return records ? out.size(cost.closed()).number(cost.turnover()) : out;
+        return records ? out.number(cost.doubtMicros()) : out;
     }
 
     private static Cost cost(ByteReader in, boolean records) {
-        return new Cost(
-                in.signedSize(),
-                in.signed(),
-                in.number(),
-                in.number(),
-                records ? in.size() : 0,
-                records ? in.number() : 0);
+        return new Cost(in.signedSize(), in.signed(), in.number(), in.number(), records ? in.number() : 0);
     }
 }

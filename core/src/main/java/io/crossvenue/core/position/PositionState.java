@@ -24,11 +24,13 @@ public record PositionState(
         List<OfTrader> traders,
         Marks marks,
         List<BookedAdjustment> adjustments,
-        List<RemovedSymbols.Row> removedSymbols) {
+        List<RemovedSymbols.Row> removedSymbols,
+        List<OlderTrades.Row> olderTrades) {
     public static final PositionState NONE =
-            new PositionState(null, List.of(), 0, List.of(), Marks.NONE, List.of(), List.of());
+            new PositionState(null, List.of(), 0, List.of(), Marks.NONE, List.of(), List.of(), List.of());
 
     public PositionState {
+        olderTrades = Objects.requireNonNullElse(olderTrades, List.of());
         removedSymbols = Objects.requireNonNullElse(removedSymbols, List.of());
         marks = Objects.requireNonNullElse(marks, Marks.NONE);
         adjustments = Objects.requireNonNullElse(adjustments, List.of());
@@ -90,11 +92,11 @@ public record PositionState(
     }
 
     /** With the view's rows. */
-    public PositionState with(PositionView view) {
+    PositionState with(PositionView view, List<OlderTrades.Row> older) {
         List<OfTrader> all = new ArrayList<>();
         new TreeMap<>(view.traders)
                 .forEach((trader, own) -> all.add(new OfTrader(trader, own.contracts(), own.rows(), own.retired())));
         return new PositionState(
-                start, venues, hash, all, marks, List.copyOf(view.adjustments.values()), removedSymbols);
+                start, venues, hash, all, marks, List.copyOf(view.adjustments.values()), removedSymbols, older);
     }
 }

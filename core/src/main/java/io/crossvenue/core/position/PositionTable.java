@@ -27,6 +27,7 @@ final class PositionTable {
     private final List<String> venues;
     private final Map<String, Portfolio> traders = new HashMap<>();
     private final Map<String, DeskHolding> contracts = new HashMap<>();
+    final OlderTrades olderTrades;
     private long hash;
     private long bytes;
     private boolean records;
@@ -37,6 +38,7 @@ final class PositionTable {
 
     PositionTable(PositionState state) {
         venues = new ArrayList<>(state.venues());
+        olderTrades = new OlderTrades(state.olderTrades());
         records = state.marks().recordsSinceMicros() != 0;
         Map<String, DeskHolding.Builder> sums = new HashMap<>();
         for (PositionState.OfTrader stored : state.traders()) {
@@ -58,6 +60,7 @@ final class PositionTable {
     /** It shares every row. */
     PositionTable(PositionTable other) {
         venues = new ArrayList<>(other.venues);
+        olderTrades = new OlderTrades(other.olderTrades);
         other.traders.forEach((trader, own) -> traders.put(trader, own.share()));
         contracts.putAll(other.contracts);
         hash = other.hash;
@@ -76,7 +79,7 @@ final class PositionTable {
 
     TraderPosition get(String trader, String contract) {
         Portfolio own = traders.get(trader);
-        return read(trader, own == null ? null : own.get(contract));
+        return read(trader, contract, own == null ? null : own.get(contract));
     }
 
     DeskHolding in(String contract) {
@@ -99,7 +102,8 @@ final class PositionTable {
 
     PositionState smallParts(
             PositionState.@Nullable Start start, PositionState.Marks marks, List<RemovedSymbols.Row> removedSymbols) {
-        return new PositionState(start, List.copyOf(venues), hash, List.of(), marks, List.of(), removedSymbols);
+        return new PositionState(
+                start, List.copyOf(venues), hash, List.of(), marks, List.of(), removedSymbols, List.of());
     }
 
     /** Of one trader, or of all if the name is empty. */
@@ -115,10 +119,13 @@ final class PositionTable {
     void change(String trader, String contract, UnaryOperator<TraderPosition> change) {
         Portfolio own = changeable(trader);
         byte[] old = own.get(contract);
-        TraderPosition was = read(trader, old);
+        TraderPosition was = read(trader, contract, old);
         TraderPosition now = records ? change.apply(was) : change.apply(was).withoutRecords();
         byte[] row = now.isEmpty() ? null : PositionFormat.write(now, venues, records);
         own.put(contract, row);
+        if (!now.recent().older().equals(was.recent().older())) {
+            olderTrades.put(trader, contract, now.recent().older());
+        }
         recentRows[slotOf(trader)] = row;
         recent[slotOf(trader)] = now;
         count(trader, contract, old, -1);
@@ -136,9 +143,9 @@ final class PositionTable {
             if (records && figures.unpaid().isPresent()) {
                 unpaid.add(trader);
             } else {
+                change(trader, contract, TraderPosition::onlyOpenOrders);
                 change(trader, keptAs, kept -> kept.hasTraded() ? kept : last);
                 addToTotal(trader, RetiredTotal.of(figures));
-                change(trader, contract, TraderPosition::onlyOpenOrders);
             }
         }
         keep(contract, in(contract).tradedBy(unpaid));
@@ -153,8 +160,8 @@ final class PositionTable {
                     trader,
                     RetiredTotal.of(Valuation.of(contract, kept, results, Valuation.NO_MARK))
                             .negated());
-            change(trader, contract, kept::withOrdersOf);
             change(trader, keptAs, gone -> TraderPosition.NONE);
+            change(trader, contract, kept::withOrdersOf);
             keep(
                     keptAs,
                     in(keptAs)
@@ -202,9 +209,13 @@ final class PositionTable {
         contracts.remove(keptAs);
     }
 
-    private TraderPosition read(String trader, byte @Nullable [] row) {
+    private TraderPosition read(String trader, String contract, byte @Nullable [] row) {
         int slot = slotOf(trader);
-        return row != null && row == recentRows[slot] ? recent[slot] : PositionFormat.read(row, venues);
+        TraderPosition position =
+                row != null && row == recentRows[slot] ? recent[slot] : PositionFormat.read(row, venues);
+        return position.recent().newest().first() == 0
+                ? position
+                : position.withOlderTrades(olderTrades.of(trader, contract));
     }
 
     private static int slotOf(String trader) {

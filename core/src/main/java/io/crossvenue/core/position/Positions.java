@@ -71,9 +71,17 @@ public final class Positions {
         forgottenMicros = state.marks().forgottenMicros();
     }
 
-    /** The state without its rows, which {@link PositionState#with} adds. */
+    /** The state without its rows. */
     public PositionState smallParts() {
         return table.smallParts(start, marks(), removedSymbols.all());
+    }
+
+    /** The whole state as it is now. Any thread may ask for it later. */
+    public Supplier<PositionState> frozenState() {
+        PositionState small = smallParts();
+        PositionView view = view("");
+        Supplier<List<OlderTrades.Row>> older = table.olderTrades.frozen();
+        return () -> small.with(view, older.get());
     }
 
     public PositionState.Marks marks() {

@@ -8,7 +8,6 @@ import io.crossvenue.core.order.Terms;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -78,21 +77,19 @@ record Posting(@Nullable Booking was, Booking now, List<Lot> lots) {
         return now.feeMicros() - (was == null ? 0 : was.feeMicros());
     }
 
-    /** @param before picks the record that goes with this cost */
-    Cost applyTo(Cost held, Function<Lot, @Nullable Basis> before) {
+    /** For a venue's cost whose trades are not at hand. It stays known only through a new trade, or a correction of the last one. */
+    Cost applyTo(Cost held) {
         if (was == null) {
             return held.trade(now.size(), now.price());
-        } else if (lots.stream().anyMatch(lot -> lot.overall == null)) {
-            return held.correctedWithoutRecord(was, now);
         }
-        Cost cost = held;
-        for (Posting piece : byLot()) {
-            Lot lot = piece.lots.get(0);
-            Basis basis = Objects.requireNonNull(before.apply(lot));
-            cost = cost.reprice(basis, lot.size, now.price() - was.price())
-                    .bust(basis, lot.size, piece.now.size(), now.price());
-        }
-        return grows() ? cost.trade(size(), now.price()) : cost;
+        Basis before = lots.get(0).onVenue;
+        return before != null
+                        && Cost.of(before)
+                                .trade(was.size(), was.price())
+                                .basis(0)
+                                .equals(held.basis(0))
+                ? Cost.of(before).trade(now.size(), now.price())
+                : held.correctedWithoutRecord(was, now).unknown();
     }
 
     /** Whether it adds a lot, as a late fill does. */

@@ -1,147 +1,97 @@
 package io.crossvenue.core.position;
 
-import io.crossvenue.core.format.ByteReader;
-import io.crossvenue.core.format.ByteWriter;
+import io.crossvenue.core.order.Basis;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A position's latest trades as they stand, and its costs before them. A correction changes its trade here and books them all
- * again, since a moving average cannot be run backwards. A list of costs has the overall one, and then each part's.
+ * A position's latest trades. A correction changes its trade here and books all later ones again, since a moving average cannot be
+ * run backwards.
  *
- * @param first the number of the oldest
- * @param before it leaves out the costs at its end that are of nothing
- * @param packed each trade's part, size and price. Only a correction unpacks them.
+ * @param older oldest first. They are kept outside the position's row, which every change of an order copies.
  */
-@SuppressWarnings("ArrayRecordComponent") // Nothing changes the bytes.
-record RecentTrades(long first, int count, List<Cost> before, byte[] packed) {
-    static final RecentTrades NONE = new RecentTrades(0, 0, List.of(), new byte[0]);
+record RecentTrades(List<TradePage> older, TradePage newest) {
+    static final RecentTrades NONE = new RecentTrades(List.of(), TradePage.NONE);
 
-    /** Every change of an order copies them, and they stay in memory. */
-    private static final int KEPT = 100;
+    /** It bounds the time that one correction takes. */
+    static final int KEPT = 10_000;
 
-    private static final int COUNT_MAX = 128;
-
-    private record Trade(int part, long size, int price) {
-        void bookTo(List<Cost> costs) {
-            change(costs, 0, cost -> cost.trade(size, price));
-            change(costs, 1 + part, cost -> cost.trade(size, price));
-        }
-
-        ByteWriter write(ByteWriter out) {
-            return out.number(part).signedSize(size).number(price);
-        }
-    }
+    private static final int PAGE_TRADES = 1_000;
+    private static final int NEWEST_KEPT = 100;
+    private static final int NEWEST_MAX = 150;
 
     /** The number of the next trade. */
     long next() {
-        return first + count;
+        return newest.next();
     }
 
     /** Books the posting of this part, and brings the costs up to date. */
     RecentTrades after(Posting posting, int part, List<Cost> costs) {
-        if (posting.was() == null) {
-            return plus(new Trade(part, posting.size(), posting.now().price()), costs);
+        RecentTrades listed = posting.was() == null ? this : corrected(posting, part, costs);
+        if (listed == null) {
+            TradePage.change(
+                    costs,
+                    part,
+                    cost -> cost.correctedWithoutRecord(Objects.requireNonNull(posting.was()), posting.now()));
+            return new RecentTrades(List.of(), TradePage.emptyAt(next() + 1)); // A late fill has taken a number.
         }
-        List<Trade> trades = unpack();
-        if (!posting.lots().stream().allMatch(lot -> accountsFor(lot, part, trades))) {
-            apply(posting, part, costs);
-            return new RecentTrades(next() + 1, 0, NONE.before, NONE.packed); // A late fill has taken a number.
-        }
-        List<Cost> start = new ArrayList<>(count == 0 ? costs : before);
+        return posting.grows() ? listed.plus(part, posting.size(), posting.now().price(), costs) : listed;
+    }
+
+    /** Null for a lot with no record, and for one that a restore has booked again under another number. */
+    private @Nullable RecentTrades corrected(Posting posting, int part, List<Cost> costs) {
+        List<TradePage> pages = new ArrayList<>(older);
+        pages.add(newest.count() == 0 ? newest.startingFrom(costs) : newest);
+        int changed = pages.size() - 1;
         for (Posting piece : posting.byLot()) {
-            long place = placeOf(piece.lots().get(0));
-            if (place < 0) {
-                apply(piece, part, start);
-            } else {
-                trades.set(
-                        (int) place,
-                        new Trade(part, piece.now().size(), piece.now().price()));
+            Basis before = piece.lots().get(0).overall();
+            Booking was = Objects.requireNonNull(piece.was());
+            if (was.equals(piece.now())) {
+                continue;
+            } else if (before == null || before.trades() >= next()) {
+                return null;
             }
+            int place = 0;
+            while (pages.get(place).next() <= before.trades()) {
+                place++;
+            }
+            TradePage page = before.trades() < pages.get(place).first()
+                    ? correctedBefore(pages.get(place), part, was, piece.now())
+                    : pages.get(place).replacing(before.trades(), part, was.size(), piece.now());
+            if (page == null) {
+                return null;
+            }
+            pages.set(place, page);
+            changed = Math.min(changed, place);
         }
-        RecentTrades corrected = of(first, start, trades);
+        for (int place = changed + 1; place < pages.size(); place++) {
+            pages.set(place, pages.get(place).startingFrom(pages.get(place - 1).after()));
+        }
+        TradePage last = pages.remove(pages.size() - 1);
         costs.clear();
-        costs.addAll(start);
-        trades.forEach(trade -> trade.bookTo(costs));
-        return posting.grows()
-                ? corrected.plus(new Trade(part, posting.size(), posting.now().price()), costs)
-                : corrected;
+        costs.addAll(last.after());
+        return new RecentTrades(List.copyOf(pages), last.count() == 0 ? TradePage.emptyAt(next()) : last);
     }
 
-    @Override
-    public boolean equals(Object other) {
-        return other instanceof RecentTrades that
-                && first == that.first
-                && before.equals(that.before)
-                && Arrays.equals(packed, that.packed);
+    private static TradePage correctedBefore(TradePage oldest, int part, Booking was, Booking now) {
+        List<Cost> start = new ArrayList<>(oldest.before());
+        TradePage.change(start, part, cost -> cost.correctedUnlisted(was, now));
+        return oldest.startingFrom(start);
     }
 
-    @Override
-    public int hashCode() {
-        return Arrays.hashCode(packed);
-    }
-
-    @Override
-    public String toString() {
-        return before + " and from " + first + " " + unpack();
-    }
-
-    /** False for a lot with no record, and for one that a restore has booked again under another number. */
-    private boolean accountsFor(Posting.Lot lot, int part, List<Trade> trades) {
-        if (lot.overall() == null || placeOf(lot) >= count) {
-            return false;
+    private RecentTrades plus(int part, long size, int price, List<Cost> costs) {
+        TradePage longer = newest.plus(part, size, price, costs);
+        TradePage.change(costs, part, cost -> cost.trade(size, price));
+        if (longer.count() < NEWEST_MAX) {
+            return new RecentTrades(older, longer);
         }
-        Trade listed = placeOf(lot) < 0 ? null : trades.get((int) placeOf(lot));
-        return listed == null || (listed.part == part && listed.size == lot.size());
-    }
-
-    private long placeOf(Posting.Lot lot) {
-        return Objects.requireNonNull(lot.overall()).trades() - first;
-    }
-
-    private RecentTrades plus(Trade trade, List<Cost> costs) {
-        if (count == COUNT_MAX) {
-            List<Trade> trades = unpack();
-            List<Cost> start = new ArrayList<>(before);
-            trades.subList(0, count - KEPT).forEach(oldest -> oldest.bookTo(start));
-            return of(next() - KEPT, start, trades.subList(count - KEPT, count)).plus(trade, costs);
-        }
-        List<Cost> start = count > 0 || costs.stream().allMatch(Cost.NONE::equals) ? before : List.copyOf(costs);
-        trade.bookTo(costs);
-        byte[] added = trade.write(new ByteWriter(32)).toBytes();
-        byte[] longer = Arrays.copyOf(packed, packed.length + added.length);
-        System.arraycopy(added, 0, longer, packed.length, added.length);
-        return new RecentTrades(first, count + 1, start, longer);
-    }
-
-    private static RecentTrades of(long first, List<Cost> before, List<Trade> trades) {
-        ByteWriter out = new ByteWriter(8 * COUNT_MAX);
-        trades.forEach(trade -> trade.write(out));
-        return new RecentTrades(
-                first, trades.size(), trades.isEmpty() ? List.of() : List.copyOf(before), out.toBytes());
-    }
-
-    private List<Trade> unpack() {
-        ByteReader in = new ByteReader(packed);
-        List<Trade> trades = new ArrayList<>();
-        for (int i = 0; i < count; i++) {
-            trades.add(new Trade(in.intNumber(), in.signedSize(), in.intNumber()));
-        }
-        return trades;
-    }
-
-    private static void apply(Posting posting, int part, List<Cost> costs) {
-        change(costs, 0, cost -> posting.applyTo(cost, Posting.Lot::overall));
-        change(costs, 1 + part, cost -> posting.applyTo(cost, Posting.Lot::onVenue));
-    }
-
-    private static void change(List<Cost> costs, int place, UnaryOperator<Cost> change) {
-        while (costs.size() <= place) {
-            costs.add(Cost.NONE);
-        }
-        costs.set(place, change.apply(costs.get(place)));
+        List<TradePage> cut = longer.cutAfter(NEWEST_MAX - NEWEST_KEPT);
+        List<TradePage> pages = new ArrayList<>(older);
+        boolean room = !pages.isEmpty() && pages.get(pages.size() - 1).count() < PAGE_TRADES;
+        pages.add(room ? pages.remove(pages.size() - 1).followedBy(cut.get(0)) : cut.get(0));
+        pages.removeIf(page -> page.next() <= longer.next() - KEPT);
+        return new RecentTrades(List.copyOf(pages), cut.get(1));
     }
 }

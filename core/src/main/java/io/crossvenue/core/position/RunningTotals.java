@@ -21,7 +21,8 @@ final class RunningTotals {
     private static final int COUNT = 4;
     private static final int NOT_FLAT = 5;
     private static final int CARRYING = 6;
-    private static final int LINE = 7;
+    private static final int UNKNOWN_COSTS = 7;
+    private static final int LINE = 8;
 
     static final RunningTotals NONE = new RunningTotals(new long[LINE]);
 
@@ -66,7 +67,7 @@ final class RunningTotals {
 
     /**
      * The contract's figures, or each venue's under its name. Null if they depend on how the size is spread among the traders,
-     * which is so with carried size, and while only some venues have paid out.
+     * which is so with carried size or an unknown cost, and while only some venues have paid out.
      */
     @Nullable
     List<Valuation> figures(
@@ -93,7 +94,7 @@ final class RunningTotals {
                 }
             }
         }
-        if (cells[CARRYING] > 0 || (!byVenue && paid > 0 && paid < parts.size())) {
+        if (cells[CARRYING] > 0 || cells[UNKNOWN_COSTS] > 0 || (!byVenue && paid > 0 && paid < parts.size())) {
             return null;
         }
         return byVenue ? each : List.of(sum(0, parts, paid > 0, mark, open).figures(contract));
@@ -117,6 +118,7 @@ final class RunningTotals {
         draft[line + SIZE] += sign * cost.size();
         draft[line + BASIS] += sign * cost.basisMicros();
         draft[line + COUNT] += sign;
+        draft[UNKNOWN_COSTS] += cost.isKnown() ? 0 : sign;
         draft[line + NOT_FLAT] += cost.size() == 0 ? 0 : sign;
     }
 

@@ -83,13 +83,13 @@ final class SpanEdge {
         } else if (recorded == null || unplacedMicros < (next == null ? Long.MAX_VALUE : next.atMicros)) {
             return OptionalLong.empty();
         }
-        Cost cost = new Cost(recorded.size(), recorded.micros(), 0, 0, 0, recorded.turnover());
+        Cost cost = Cost.of(recorded);
         for (Entry late : earlierAdjustments.stream()
                 .filter(each -> next != null && AS_BOOKED.compare(each, next) > 0)
                 .sorted(AS_BOOKED)
                 .toList()) {
-            cost = late.posting.applyTo(cost, Posting.Lot::onVenue);
+            cost = late.posting.applyTo(cost);
         }
-        return cost.size() == size ? OptionalLong.of(cost.basisMicros()) : OptionalLong.empty();
+        return cost.size() == size && cost.isKnown() ? OptionalLong.of(cost.basisMicros()) : OptionalLong.empty();
     }
 }

@@ -139,6 +139,11 @@ public record TraderPosition(
         return new TraderPosition(cost, parts, carried, ordered, Math.max(bookedMicros, micros), carriedOn, recent);
     }
 
+    TraderPosition withOlderTrades(List<TradePage> older) {
+        return new TraderPosition(
+                cost, parts, carried, ordered, bookedMicros, carriedOn, new RecentTrades(older, recent.newest()));
+    }
+
     /** With the other's open orders in place of its own. */
     TraderPosition withOrdersOf(TraderPosition other) {
         return new TraderPosition(cost, parts, carried, other.ordered, bookedMicros, carriedOn, recent);
@@ -147,10 +152,9 @@ public record TraderPosition(
     /** As releases up to 0.5.0 kept it. */
     TraderPosition withoutRecords() {
         return new TraderPosition(
-                cost.withoutRecords(),
+                cost,
                 parts.stream()
-                        .map(part ->
-                                new Part(part.venue, part.cost.withoutRecords(), part.cashMicros, part.feesMicros, 0))
+                        .map(part -> new Part(part.venue, part.cost, part.cashMicros, part.feesMicros, 0))
                         .toList(),
                 carried,
                 ordered);

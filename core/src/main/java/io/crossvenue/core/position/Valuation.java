@@ -15,9 +15,10 @@ import java.util.OptionalLong;
  * @param markMicros {@link #NO_MARK} if there is none, or if the positions are in different contracts
  * @param exposureMicros what would be lost from here if every contract went the wrong way
  * @param positions how many have been added up
- * @param uncosted how many of them have carried size. The profits leave them out.
+ * @param uncosted how many of them have carried size or an unknown cost. The profits leave them out.
  * @param unmarked how many hold something and have no mark. The unrealized profit leaves them out.
  * @param valued how many have both a cost and a mark
+ * @param carrying how many have carried size
  */
 public record Valuation(
         String name,
@@ -36,7 +37,8 @@ public record Valuation(
         int positions,
         int uncosted,
         int unmarked,
-        int valued) {
+        int valued,
+        int carrying) {
     public static final long NO_MARK = -1;
 
     public static Valuation of(String contract, TraderPosition position, Resolution results, long markMicros) {

@@ -32,6 +32,7 @@ final class ValuationSum {
     private int uncosted;
     private int unmarked;
     private int valued;
+    private int carrying;
 
     /** Of so many positions in one contract, none with carried size, whose figures have been added up and paid out. */
     static ValuationSum ofTotals(
@@ -79,13 +80,14 @@ final class ValuationSum {
         long unpaid = payout.isPresent() ? position.cost().size() : position.size();
         size += unpaid;
         carried += position.carried();
+        carrying += position.carried() == 0 ? 0 : 1;
         cashMicros += cash + Sizes.valueMicros(payout.orElse(0), position.carried());
         openBuy += position.open(Side.BUY);
         openSell += position.open(Side.SELL);
         positions++;
         unmarked += mark == Valuation.NO_MARK && unpaid != 0 ? 1 : 0;
         markMicros = mark;
-        if (position.carried() == 0) {
+        if (position.carried() == 0 && position.cost().isKnown()) {
             addProfit(position.cost(), cash);
         } else {
             uncosted++;
@@ -110,6 +112,7 @@ final class ValuationSum {
         uncosted += other.uncosted();
         unmarked += other.unmarked();
         valued += other.valued();
+        carrying += other.carrying();
     }
 
     Valuation figures(String name) {
@@ -134,7 +137,8 @@ final class ValuationSum {
                 positions,
                 uncosted,
                 unmarked,
-                valued);
+                valued,
+                carrying);
     }
 
     private void addOn(String venue, long held) {

@@ -161,9 +161,13 @@ final class Books {
         return asked;
     }
 
-    /** Books so many trades of nothing, on a venue of their own, that the position no longer lists the earlier ones. */
+    /** Books so many trades of nothing, on a venue of their own, that the position's row no longer has the earlier ones. */
     void bury() {
-        change(new DeskChange.Adjust(IntStream.range(0, 130)
+        bury(160);
+    }
+
+    void bury(int trades) {
+        change(new DeskChange.Adjust(IntStream.range(0, trades)
                 .mapToObj(n -> new Adjustment(nowMicros + "-" + n, TRADER, CONTRACT, "cedar", 0, 0, 0, "", "ops", 0))
                 .toList()));
     }

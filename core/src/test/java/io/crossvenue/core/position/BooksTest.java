@@ -9,6 +9,8 @@ import io.crossvenue.core.order.Listing;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Outcome;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -271,18 +273,64 @@ class BooksTest {
                 .containsExactly(150_00L, 0L, -60_000_000L);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {130, 147, 1_100, RecentTrades.KEPT - 2})
+    void aRoundTripThatIsBustedAfterManyLaterTradesLeavesNoTrace(int later) {
+        bustARoundTripAfter(later);
+
+        assertThat(books.figures().averageMicros()).hasValue(200_000);
+    }
+
     @Test
-    @ExpectedToFail(value = "a position lists only its latest trades", withExceptions = MultipleFailuresError.class)
-    void aRoundTripThatIsBustedAfterManyLaterTradesLeavesNoTrace() {
+    void afterTooManyTheCostIsUnknownUntilThePositionIsFlat() {
+        bustARoundTripAfter(12_000);
+        long to = books.cut();
+
+        assertThat(books.figures().averageMicros()).isEmpty();
+        assertThat(books.figures())
+                .extracting(Valuation::size, Valuation::cashMicros)
+                .containsExactly(1_000_00L, -200_000_000L);
+        assertThat(Grouping.CONTRACT.sum(books.ledger.positions().view(""), books.ledger.desk(), Map.of("C", 500_000L)))
+                .extracting(Valuation::uncosted)
+                .containsExactly(1);
+
+        books.fill("alder", -1_100, 3_000);
+        assertThat(books.figures().averageMicros()).hasValue(300_000);
+        assertThat(books.figures().realizedMicros()).isEqualTo(100_000_000);
+        assertThat(books.statement(0, to).get(0)).endsWith(",-200.00,1000,,");
+    }
+
+    @Test
+    void aPositionThatOnlyGrewKeepsItsCostThroughABustOfAnyAge() {
+        books.fill("alder", 1_000, 2_000);
+        Order dear = books.fill("alder", 1_000, 8_000);
+        books.bury(12_000);
+        books.bust(dear, 0, 1_000);
+
+        assertThat(books.figures().averageMicros()).hasValue(200_000);
+    }
+
+    @Test
+    void aShardWithTooManyTradesDropsTheOldestOfItsBusiestPositions() {
+        OlderTrades older = new OlderTrades(List.of());
+        List<TradePage> pages = IntStream.range(0, 10)
+                .mapToObj(page -> new TradePage(1_000L * page, 1_000, List.of(), new byte[0]))
+                .toList();
+        older.put("quiet", "C", pages.subList(0, 2));
+        IntStream.range(0, 200).forEach(n -> older.put("busy" + n, "C", pages));
+
+        assertThat(older.of("quiet", "C")).isEqualTo(pages.subList(0, 2));
+        assertThat(older.of("busy0", "C")).isEqualTo(pages.subList(5, 10));
+    }
+
+    private void bustARoundTripAfter(int laterTrades) {
         books.fill("alder", 1_000, 2_000);
         Order bought = books.fill("alder", 1_000, 8_000);
         Order sold = books.fill("alder", -1_000, 8_000);
-        books.bury();
+        books.bury(laterTrades);
+        books.restart();
         books.bust(bought, 0, 1_000);
         books.bust(sold, 0, 1_000);
-
-        assertSoftly(
-                softly -> softly.assertThat(books.figures().averageMicros()).hasValue(200_000));
     }
 
     @Test

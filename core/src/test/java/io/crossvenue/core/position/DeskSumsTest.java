@@ -73,7 +73,7 @@ class DeskSumsTest {
 
     @Test
     void aSnapshotGivesEachContractTheSameTotals() {
-        Positions loaded = new Positions(positions.smallParts().with(positions.view("")));
+        Positions loaded = new Positions(positions.frozenState().get());
 
         MARKS.keySet()
                 .forEach(contract -> assertThat(loaded.in(contract))

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.DoubleSupplier;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.DoubleStream;
 
@@ -57,28 +56,6 @@ final class PlainBooks {
             held = held.after(trade);
         }
         steps.add(new Step(atMicros, was, now, held));
-    }
-
-    /**
-     * For a trade that the real position no longer lists. Books everything again from the corrected trade on. The real cost must equal that, except after another
-     * correction, or if size was closed after a busted trade, and then these books go on from the real one.
-     */
-    void correctBuried(long atMicros, Trade was, Trade now, DoubleSupplier realCost) {
-        int place = steps.stream().map(step -> step.now.id).toList().indexOf(was.id);
-        Held held = before(place).after(now);
-        boolean exact = true;
-        for (int i = place + 1; i < steps.size(); i++) {
-            Trade later = steps.get(i).now;
-            exact &= steps.get(i).isNew()
-                    && (now.size == was.size
-                            || !(held.closedBy(later) || before(i).closedBy(later)));
-            held = held.after(later);
-        }
-        steps.add(new Step(
-                atMicros,
-                was,
-                now,
-                exact ? held : new Held(held().size + now.size - was.size, realCost.getAsDouble())));
     }
 
     void resolve(long atMicros, Optional<Double> payout) {

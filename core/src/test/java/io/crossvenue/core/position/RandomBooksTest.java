@@ -129,14 +129,7 @@ class RandomBooksTest {
     }
 
     private void correct(String venue, Trade was, Trade now) {
-        for (String scope : List.of(ALL, venue)) {
-            if (buries) {
-                plain.get(scope)
-                        .correctBuried(now(), was, now, () -> cost(scope).basisMicros() / 1e6);
-            } else {
-                plain.get(scope).correct(now(), was, now);
-            }
-        }
+        Stream.of(ALL, venue).forEach(scope -> plain.get(scope).correct(now(), was, now));
     }
 
     private void comparePositions() {

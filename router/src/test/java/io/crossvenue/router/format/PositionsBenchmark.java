@@ -79,7 +79,7 @@ public final class PositionsBenchmark {
                                 new Statement(2, 3, List.of(stakes)).rows().size())
                         .sum());
         byte[] snapshot = time(
-                "write a snapshot", () -> Cbor.encode(positions.smallParts().with(positions.view(""))));
+                "write a snapshot", () -> Cbor.encode(positions.frozenState().get()));
         time(
                 "read its " + (snapshot.length >> 20) + " MB",
                 () -> new Positions(Cbor.decode(snapshot, PositionState.class)));
