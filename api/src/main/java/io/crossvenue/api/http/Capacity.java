@@ -84,7 +84,7 @@ public final class Capacity {
     /**
      * Returns what gives the place back, or throws a {@link Refusal}.
      *
-     * @param displacesSpare whether an idle spare connection is closed for it, if no place is free
+     * @param displacesSpare whether a spare connection is closed for it, if no place is free
      */
     Runnable admit(Channel channel, SpareConnections.Connection connection, Trader trader, boolean displacesSpare) {
         Runnable giveBack = trader.operator()
@@ -111,7 +111,7 @@ public final class Capacity {
     /** The spare keeps its file until its own loop has closed it. Meanwhile the newcomer has one that no operator is using. */
     private boolean closeSpare() {
         // The newcomer is already counted.
-        SpareConnections.Connection spare = seated() <= seatsMax ? spares.takeIdle() : null;
+        SpareConnections.Connection spare = seated() <= seatsMax ? spares.take() : null;
         if (spare != null) {
             spare.closeWhenIdle();
         }

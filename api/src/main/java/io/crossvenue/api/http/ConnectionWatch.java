@@ -51,6 +51,7 @@ final class ConnectionWatch implements RequestFeed.Listener, SpareConnections.Co
     private long deadlineNs;
     private int requests;
     private volatile long idleSinceNs = BUSY;
+    private volatile boolean submitting;
     /** Its place has gone to a stream. */
     private boolean displaced;
 
@@ -143,7 +144,8 @@ final class ConnectionWatch implements RequestFeed.Listener, SpareConnections.Co
             return null;
         }
         byte[] json = ByteBufUtil.getBytes(body);
-        return () -> submits.serve(this, trader, keyHash, head.headers(), json, feed::answer);
+        return () -> submits.serve(
+                this, trader, keyHash, head.headers(), json, answer -> feed.answer(answer, isLastAnswer()));
     }
 
     /** Of the request whose last byte has just been passed on. */
@@ -181,7 +183,8 @@ final class ConnectionWatch implements RequestFeed.Listener, SpareConnections.Co
     }
 
     /** The router has the request, so the client is not the one that is slow. {@link #answered} must follow. */
-    void working() {
+    void working(boolean onSubmit) {
+        submitting = onSubmit;
         requests++;
         idleSinceNs = BUSY;
         waiting = false;
@@ -194,6 +197,7 @@ final class ConnectionWatch implements RequestFeed.Listener, SpareConnections.Co
 
     void answered() {
         awaited = null;
+        submitting = false;
         requests--;
         requested();
         if (displaced) {
@@ -249,6 +253,16 @@ final class ConnectionWatch implements RequestFeed.Listener, SpareConnections.Co
     public OptionalLong idleSinceNs() {
         long sinceNs = idleSinceNs;
         return sinceNs == BUSY ? OptionalLong.empty() : OptionalLong.of(sinceNs);
+    }
+
+    @Override
+    public boolean submitting() {
+        return submitting;
+    }
+
+    /** Whether the connection closes after this answer. The client must be told, or its next request would be left in doubt. */
+    boolean isLastAnswer() {
+        return displaced && feed.nothingFollows();
     }
 
     @Override

@@ -24,7 +24,7 @@ record HttpAnswer(int status, String contentType, Buffer body) {
     private static final int LENGTH_BYTES_MAX = 14;
     private static final Map<Kind, byte[]> HEADS = new ConcurrentHashMap<>();
 
-    private record Kind(int status, String contentType) {}
+    private record Kind(int status, String contentType, boolean last) {}
 
     static <T> HttpAnswer json(int status, T value, JsonOut.Shape<T> shape) {
         return new HttpAnswer(status, JSON, JsonOut.render(value, shape));
@@ -50,19 +50,22 @@ record HttpAnswer(int status, String contentType, Buffer body) {
         headers(response.setStatusCode(status).headers()::set);
     }
 
-    /** As {@link #send} would put it on the wire. */
-    ByteBuf encode(ByteBufAllocator buffers) {
-        byte[] head = HEADS.computeIfAbsent(new Kind(status, contentType), unused -> headUpToLength());
+    /** As {@link #send} would put it on the wire. The last answer of a connection says so. */
+    ByteBuf encode(ByteBufAllocator buffers, boolean last) {
+        byte[] head = HEADS.computeIfAbsent(new Kind(status, contentType, last), unused -> headUpToLength(last));
         ByteBuf out = buffers.directBuffer(head.length + LENGTH_BYTES_MAX + body.length())
                 .writeBytes(head);
         ByteBufUtil.writeAscii(out, body.length() + "\r\n\r\n");
         return out.writeBytes(((BufferInternal) body).getByteBuf());
     }
 
-    private byte[] headUpToLength() {
+    private byte[] headUpToLength(boolean last) {
         StringBuilder head = new StringBuilder("HTTP/1.1 " + HttpResponseStatus.valueOf(status) + "\r\n");
         headers((name, value) -> head.append(name).append(": ").append(value).append("\r\n"));
-        return head.append("content-length: ").toString().getBytes(StandardCharsets.US_ASCII);
+        return head.append(last ? "connection: close\r\n" : "")
+                .append("content-length: ")
+                .toString()
+                .getBytes(StandardCharsets.US_ASCII);
     }
 
     private void headers(BiConsumer<CharSequence, CharSequence> header) {

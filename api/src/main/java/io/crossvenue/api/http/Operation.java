@@ -37,7 +37,11 @@ record Operation(String id, Access access, Capacity.@Nullable Pool pool, int bod
         return id.equals("quoteOrder");
     }
 
-    /** Whether a full router closes an idle spare connection for it. A trader with no stream hears nothing of their orders. */
+    boolean isSubmit() {
+        return id.equals("submitOrder");
+    }
+
+    /** Whether a full router closes a spare connection for it. A trader with no stream hears nothing of their orders. */
     boolean displacesSpare() {
         return id.equals("streamOrders");
     }

@@ -125,7 +125,7 @@ final class ProbingConnection extends ChannelInboundHandlerAdapter {
         deadline.cancel();
         deadline = thread.loop.schedule(patience.toNanos(), () -> PendingConnections.drop(channel));
         thread.answer()
-                .thenAccept(answer -> channel.writeAndFlush(answer.encode(channel.alloc()))
+                .thenAccept(answer -> channel.writeAndFlush(answer.encode(channel.alloc(), false))
                         .addListener(written -> {
                             answering = false;
                             returnIfHolding();

@@ -74,7 +74,7 @@ final class QuickSubmits {
         long startNs = apiThread.loop().nowNs();
         Desk desk = apiThread.front().desk();
         unanswered++;
-        watch.working();
+        watch.working(true);
         Runnable place = () -> {};
         CompletableFuture<HttpAnswer> answer;
         try {

@@ -166,7 +166,11 @@ final class RequestFeed {
 
     /** Whether every request whose head has been read has had its whole answer. */
     boolean idle() {
-        return !answering && leavingBytes < 0 && !inBody && decoded.isEmpty() && input.isEmpty() && !input.isCut();
+        return !answering && leavingBytes < 0 && !inBody && nothingFollows() && !input.isCut();
+    }
+
+    boolean nothingFollows() {
+        return decoded.isEmpty() && input.isEmpty();
     }
 
     /** When the request that has just been passed on came. */
@@ -177,8 +181,8 @@ final class RequestFeed {
     }
 
     /** For a request that Vert.x has not seen. It passes Vert.x's handlers all the same, so that the connection does not look idle. */
-    void answer(HttpAnswer answer) {
-        channel.writeAndFlush(new Encoded(answer.encode(channel.alloc())));
+    void answer(HttpAnswer answer, boolean last) {
+        channel.writeAndFlush(new Encoded(answer.encode(channel.alloc(), last)));
     }
 
     /** A submit that is waiting for its slice begins now, because the connection's room is needed. */

@@ -235,7 +235,7 @@ final class RequestGate implements Handler<RoutingContext> {
                 return;
             }
             working = true;
-            watch.working();
+            watch.working(operation.isSubmit());
             try {
                 requireClient();
                 if (!isRead()) {
@@ -383,6 +383,9 @@ final class RequestGate implements Handler<RoutingContext> {
             }
             if (!isRead()) {
                 tellRevision(trader);
+            }
+            if (watch.isLastAnswer() && !request.response().headWritten()) {
+                request.response().putHeader(HttpHeaders.CONNECTION, HttpHeaders.CLOSE);
             }
             answer.send(request.response());
             if (changes()) {

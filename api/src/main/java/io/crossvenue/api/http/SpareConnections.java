@@ -7,8 +7,8 @@ import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds an idle connection that its trader can do without. Slow answers make traders open more connections, which then
- * stand idle for minutes, and would keep other traders' streams out of a full router. Any thread may use it.
+ * Finds a connection that its trader can do without. Slow answers make traders open more connections, which
+ * would keep other traders' streams out of a full router. Any thread may use it.
  */
 final class SpareConnections {
     /** A trader needs one connection for a stream, and one for requests. */
@@ -27,6 +27,9 @@ final class SpareConnections {
         /** When its last request was answered. It is empty during a request or a stream. */
         OptionalLong idleSinceNs();
 
+        /** Whether its request is a submit, which is answered within seconds. */
+        boolean submitting();
+
         /** A request that has begun meanwhile is answered first. */
         void closeWhenIdle();
     }
@@ -43,22 +46,29 @@ final class SpareConnections {
         }
     }
 
-    /** Removes the longest idle of the spares that one search finds, since it is the least likely to have a request on its way. */
-    synchronized @Nullable Connection takeIdle() {
+    /**
+     * Removes the longest idle of the spares that one search finds, since it is the least likely to have a request on its way.
+     * In an overload none is idle, and it takes one that awaits a submit's answer.
+     */
+    synchronized @Nullable Connection take() {
+        Connection submitting = null;
         Connection chosen = null;
         long chosenSinceNs = 0;
         for (int left = Math.min(SEARCHED_MAX, connections.size()); left > 0; left--) {
             Connection next = connections.keySet().iterator().next();
             String trader = connections.remove(next);
             connections.put(next, trader);
+            if (heldBy.getOrDefault(trader, 0) <= NEEDED_BY_EACH) {
+                continue;
+            }
+            submitting = next.submitting() ? next : submitting;
             OptionalLong sinceNs = next.idleSinceNs();
-            if (sinceNs.isPresent()
-                    && heldBy.getOrDefault(trader, 0) > NEEDED_BY_EACH
-                    && (chosen == null || sinceNs.getAsLong() - chosenSinceNs < 0)) {
+            if (sinceNs.isPresent() && (chosen == null || sinceNs.getAsLong() - chosenSinceNs < 0)) {
                 chosen = next;
                 chosenSinceNs = sinceNs.getAsLong();
             }
         }
+        chosen = chosen == null ? submitting : chosen;
         if (chosen != null) {
             remove(chosen);
         }

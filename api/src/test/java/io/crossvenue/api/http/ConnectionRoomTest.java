@@ -33,7 +33,6 @@ import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ConnectionRoomTest {
     private static final Duration FOR_EVER = Duration.ofHours(1);
@@ -125,15 +124,16 @@ class ConnectionRoomTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/storms-of-moves.md", withExceptions = AssertionError.class)
     void aStreamGetsAPlaceThoughEverySpareConnectionAwaitsAnAnswer() throws IOException {
         start(ENDLESS);
         fillTheTradersPlaces();
         String carol = addCarol();
         Semaphore begun = new Semaphore(0);
+        CompletableFuture<Front.Accepted> accepted = server.front.onSubmit.get();
+        CompletableFuture<Boolean> saved = new CompletableFuture<>();
         server.front.onSubmit = () -> {
             begun.release();
-            return new CompletableFuture<>();
+            return saved.thenCompose(unused -> accepted);
         };
         for (int i = 0; i < 16; i++) {
             submit(sockets.get(i), i < 8 ? ALICE : BOB);
@@ -141,6 +141,18 @@ class ConnectionRoomTest {
         begun.acquireUninterruptibly(16);
 
         assertThat(status(open(""), "GET /v1/stream", carol, UPGRADE)).isEqualTo(101);
+
+        server.onLoop(() -> saved.complete(true));
+        List<Socket> closing = new ArrayList<>();
+        for (Socket socket : sockets.subList(0, 16)) {
+            String head = readAnswer(socket);
+            assertThat(head).startsWith("HTTP/1.1 201 ");
+            if (head.contains("connection: close")) {
+                closing.add(socket);
+            }
+        }
+        assertThat(closing).hasSize(1);
+        assertThat(closing.get(0).getInputStream().read()).isEqualTo(-1);
     }
 
     @Test
@@ -285,21 +297,24 @@ class ConnectionRoomTest {
         return status(socket, call, key, "");
     }
 
-    /** Reads one whole answer. */
     private static int status(Socket socket, String call, String key, String headers) throws IOException {
         send(socket, call, key, headers + "\r\n");
+        return Integer.parseInt(readAnswer(socket).substring(9, 12));
+    }
+
+    /** Reads one whole answer, and returns its head. */
+    private static String readAnswer(Socket socket) throws IOException {
         StringBuilder head = new StringBuilder();
         while (head.indexOf("\r\n\r\n") < 0) {
             int next = socket.getInputStream().read();
             assertThat(next).isNotNegative();
             head.append((char) next);
         }
-        int status = Integer.parseInt(head.substring(9, 12));
-        if (status != 101) {
+        if (head.indexOf("HTTP/1.1 101") != 0) {
             assertThat(head).contains("content-length: ");
             socket.getInputStream()
                     .readNBytes(Integer.parseInt(head.toString().replaceAll("(?s).*content-length: (\\d+).*", "$1")));
         }
-        return status;
+        return head.toString();
     }
 }

@@ -48,6 +48,21 @@ class SpareConnectionsTest {
     }
 
     @Test
+    void aSpareThatAwaitsASubmitsAnswerGoesOnlyIfNoneIsIdle() {
+        fill(n -> n / 8);
+        List<StandInConnection> all = List.copyOf(giveBacks.keySet());
+        all.subList(1, 800).forEach(connection -> {
+            connection.busy = true;
+            connection.submitting = true;
+        });
+
+        openStream();
+        assertThat(askedToClose()).containsExactly(all.get(0));
+        openStream();
+        assertThat(askedToClose()).hasSize(2);
+    }
+
+    @Test
     void sparesThatAreSlowToCloseCannotUseUpTheRoutersFiles() {
         fill(n -> n / 8);
 
