@@ -77,6 +77,9 @@ public interface History {
 
     List<PossiblePull> possiblePulls();
 
+    /** See {@link HistoryState#routers}. */
+    List<RouterSeat> routers();
+
     /** When the majority last came back with a pull possible; 0 if none is. */
     default long pullPossibleAtMicros() {
         return possiblePulls().isEmpty()
@@ -84,9 +87,7 @@ public interface History {
                 : possiblePulls().get(possiblePulls().size() - 1).atMicros();
     }
 
-    default boolean mayHaveBeenPulled(Order order) {
-        return !possiblePulls().isEmpty() && possiblePulls().stream().anyMatch(pull -> pull.holds(order));
-    }
+    boolean mayHaveBeenPulled(Order order);
 
     /** Whether the order may send nothing yet: the shard is closed, a venue that it could have used is awaited, or it {@link #mayHaveBeenPulled}. */
     boolean holds(Order order);

@@ -53,6 +53,7 @@ public final class HistoryIntegrity implements History {
     private ForgottenOrders forgotten;
     private long unnamedMicros;
     private List<PossiblePull> possiblePulls;
+    private List<RouterSeat> routers;
 
     /** The rest of the ledger. */
     public interface Owner {
@@ -87,6 +88,7 @@ public final class HistoryIntegrity implements History {
         forgotten = ForgottenOrders.of(state.forgotten());
         unnamedMicros = state.unnamedMicros();
         possiblePulls = state.possiblePulls();
+        routers = state.routers();
         state.cancels().forEach(this::remember);
     }
 
@@ -105,7 +107,8 @@ public final class HistoryIntegrity implements History {
                 mayBePull,
                 forgotten,
                 unnamedMicros,
-                possiblePulls);
+                possiblePulls,
+                routers);
     }
 
     @Override
@@ -201,6 +204,16 @@ public final class HistoryIntegrity implements History {
     }
 
     @Override
+    public List<RouterSeat> routers() {
+        return routers;
+    }
+
+    @Override
+    public boolean mayHaveBeenPulled(Order order) {
+        return !possiblePulls.isEmpty() && possiblePulls.stream().anyMatch(pull -> pull.holds(order, ledger.desk()));
+    }
+
+    @Override
     public boolean holds(Order order) {
         if (mayHaveBeenPulled(order)) {
             return true;
@@ -211,9 +224,7 @@ public final class HistoryIntegrity implements History {
         }
         Contract contract = ledger.desk().contract(order.key().contract());
         return restart.closed()
-                || restart.awaited().stream()
-                        .anyMatch(venue -> order.terms().options().allows(venue)
-                                && (contract == null || contract.on(venue) != null));
+                || restart.awaited().stream().anyMatch(venue -> PossiblePull.mayUse(order, contract, venue));
     }
 
     @Override
@@ -275,7 +286,7 @@ public final class HistoryIntegrity implements History {
             PossiblePull oldest = next.remove(0);
             next.set(0, oldest.through(next.get(0)));
         }
-        next.add(new PossiblePull(atMicros, ledger.lastNumber(), List.of()));
+        next.add(new PossiblePull(atMicros, ledger.lastNumber(), List.of(), routers));
         return doubt(List.copyOf(next));
     }
 
@@ -285,8 +296,13 @@ public final class HistoryIntegrity implements History {
                 .toList());
     }
 
-    public boolean noRouterPulled() {
-        return doubt(List.of());
+    public boolean noRouterPulled(List<RouterSeat> heard) {
+        boolean changed = !heard.equals(routers);
+        routers = heard;
+        return doubt(possiblePulls.stream()
+                        .filter(pull -> !heard.containsAll(pull.routers()))
+                        .toList())
+                || changed;
     }
 
     private boolean doubt(List<PossiblePull> next) {

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param forgotten see {@link ForgottenOrders}
  * @param unnamedMicros an order that was lost before this time may be missing from {@code forgotten}
  * @param possiblePulls those that orders may wait for, oldest first
+ * @param routers the data folders that were in use when all routers were last in touch
  */
 public record HistoryState(
         long beganMicros,
@@ -39,13 +40,15 @@ public record HistoryState(
         boolean mayBePull,
         List<Long> forgotten,
         long unnamedMicros,
-        List<PossiblePull> possiblePulls) {
+        List<PossiblePull> possiblePulls,
+        List<RouterSeat> routers) {
     public static final HistoryState NONE = new HistoryState(
-            0, 0, List.of(), Restart.NONE, 0, 0, null, List.of(), 0, 0, false, List.of(), 0, List.of());
+            0, 0, List.of(), Restart.NONE, 0, 0, null, List.of(), 0, 0, false, List.of(), 0, List.of(), List.of());
 
     public HistoryState {
         forgotten = Objects.requireNonNullElse(forgotten, List.of());
         possiblePulls = Objects.requireNonNullElse(possiblePulls, List.of());
+        routers = Objects.requireNonNullElse(routers, List.of());
     }
 
     /** The log accounts for every child that reached the venue by this time on its clock, after so many lists. */

@@ -2,6 +2,7 @@ package io.crossvenue.core.ledger;
 
 import io.crossvenue.core.history.HistoryIntegrity;
 import io.crossvenue.core.history.PossiblePull;
+import io.crossvenue.core.history.RouterSeat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -116,7 +117,9 @@ public sealed interface HistoryCommand extends Command {
         public boolean applyTo(Ledger ledger, long atMicros) {
             return ledger.orders().openCount() > 0
                     && ledger.integrity()
-                            .majorityReturned(pull -> ledger.orders().open().anyMatch(pull::holds), atMicros);
+                            .majorityReturned(
+                                    pull -> ledger.orders().open().anyMatch(order -> pull.holds(order, ledger.desk())),
+                                    atMicros);
         }
     }
 
@@ -129,10 +132,10 @@ public sealed interface HistoryCommand extends Command {
     }
 
     /** Every router has said that it made no pull. */
-    record NoRouterPulled() implements HistoryCommand {
+    record NoRouterPulled(List<RouterSeat> routers) implements HistoryCommand {
         @Override
         public boolean applyTo(Ledger ledger, long atMicros) {
-            return ledger.integrity().noRouterPulled();
+            return ledger.integrity().noRouterPulled(routers);
         }
     }
 

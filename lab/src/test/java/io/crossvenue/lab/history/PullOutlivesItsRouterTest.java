@@ -1,7 +1,6 @@
 package io.crossvenue.lab.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Kill;
@@ -20,8 +19,6 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** Only the router that pulls knows of it. The others come back while that one is down. */
 class PullOutlivesItsRouterTest {
@@ -125,10 +122,26 @@ class PullOutlivesItsRouterTest {
         assertThat(routers.order("o").hold()).isEqualTo(Hold.POSSIBLE_PULL);
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"RECALLED", "NO_CHILD"})
+    void aPullOutlivesItsRoutersMachine(State state) {
+        place(state);
+        outage(Loss.CRASH, true);
+        assertThat(routers.liveAtVenue()).isZero();
+
+        third.machine.powerOff();
+        third.machine.disk().erase();
+        third.start();
+        routers.runFor(10_000);
+        routers.nodes.forEach(node -> node.host.kill());
+        routers.nodes.forEach(Routers.Node::start);
+        routers.runFor(10_000);
+
+        assertThat(routers.liveAtVenue()).isZero();
+        assertThat(routers.order("o").hold()).isEqualTo(Hold.POSSIBLE_PULL);
+    }
+
     @Test
-    @ExpectedToFail(
-            value = "a router with an empty disk says that it made no pull",
-            withExceptions = MultipleFailuresError.class)
     void aPullOutlivesItsRoutersDisk() {
         place(State.RECALLED);
         outage(Loss.CRASH, true);
@@ -138,7 +151,22 @@ class PullOutlivesItsRouterTest {
         third.start();
         routers.runFor(10_000);
 
-        assertSoftly(promise -> promise.assertThat(routers.liveAtVenue()).isZero());
+        assertThat(routers.liveAtVenue()).isZero();
+        assertThat(routers.ask(front -> front.health(0)).kills()).containsExactly(Kill.DESK);
+    }
+
+    @Test
+    void aDiskThatWasReplacedBeforeTheOutageCanSayThatNoPullWasMade() {
+        third.machine.powerOff();
+        third.machine.disk().erase();
+        third.start();
+        routers.awaitReady();
+        place(State.NO_CHILD);
+        outage(Loss.CRASH, false);
+
+        third.start();
+
+        routers.await(() -> routers.liveAtVenue() == 1);
     }
 
     @Test

@@ -20,6 +20,7 @@ import io.crossvenue.replication.log.LogFormat;
 import io.crossvenue.replication.log.ReplicaCopy;
 import io.crossvenue.replication.log.Snapshot;
 import io.crossvenue.replication.log.Witness;
+import io.crossvenue.replication.log.WitnessNote;
 import io.crossvenue.replication.peer.Heartbeats;
 import io.crossvenue.replication.peer.Identity;
 import io.crossvenue.replication.peer.PeerPort;
@@ -67,6 +68,7 @@ public final class Replication implements AutoCloseable {
     private final List<Consumer<String>> awaitingIdentity = new ArrayList<>();
     private final AtomicLong quickestSyncNs = new AtomicLong(Long.MAX_VALUE);
     private volatile boolean cold;
+    private volatile long seat;
     private volatile @Nullable String cluster;
     private volatile @Nullable Identity latest;
     private volatile @Nullable Placement latestPlacement;
@@ -218,6 +220,16 @@ public final class Replication implements AutoCloseable {
         listener.accept(known);
     }
 
+    /** The {@linkplain Identity#seat seat} with which this process began. Ask once the identity is known. */
+    public long seat() {
+        return seat;
+    }
+
+    /** A note that outlasts this router's process and disk, but no reboot. Ask once the identity is known. */
+    public WitnessNote note(String kind) {
+        return new Witness(host.memory(), witnessDir, Objects.requireNonNull(cluster), membership.self(), 0).note(kind);
+    }
+
     /** What to show for each of this router's replicas until the identity is known. Any thread may call it. */
     public ReplicaStatus unidentifiedStatus() {
         String waitingFor = port.othersAreEmpty()
@@ -364,6 +376,7 @@ public final class Replication implements AutoCloseable {
 
     private void identify(Identity identity) {
         clearMovedReplicas(identity.cluster());
+        seat = identity.seat();
         port.identify(identity);
         synchronized (awaitingIdentity) {
             cluster = identity.cluster();

@@ -29,14 +29,15 @@ public final class ClusterClock {
     private final WrongClocks wrong = new WrongClocks();
     private final RouterContact contact;
     private Placement placement;
+    private long seat;
     /** The agreed time as other routers have given it, for a process that starts while the clocks disagree. */
     private long toldOffsetMicros = MajorityClock.UNKNOWN;
 
     /** @param askedNs by the asker's monotonic clock */
     record Question(long askedNs) {}
 
-    /** A router's wall clock at the moment of sending, and the agreed time if it has one, else 0. For the flag, see {@link RouterContact#rulesOutAPull}. */
-    record Reading(long askedNs, long wallMicros, long agreedMicros, boolean pulling) {}
+    /** A router's wall clock at the moment of sending, and the agreed time if it has one, else 0. For the rest, see {@link RouterContact#withoutAPull}. */
+    record Reading(long askedNs, long wallMicros, long agreedMicros, boolean pulling, long seat) {}
 
     public ClusterClock(Loop loop, Membership membership) {
         this.loop = loop;
@@ -51,7 +52,9 @@ public final class ClusterClock {
     }
 
     /** Call it on the loop, once the cluster's identity is known. */
-    public void link(Peers peers) {
+    public void link(Peers peers, long ownSeat) {
+        seat = ownSeat;
+        contact.seated(membership.self(), seat);
         peers.serve(SERVICE, loop, Reader::new);
         peers.placement().follow(loop, newer -> placement = newer);
         peers.keepLinked(this::heardIn, SERVICE, loop, router -> new Source());
@@ -98,7 +101,7 @@ public final class ClusterClock {
         long agreed = cluster.agreedOffsetMicros();
         long agreedMicros = agreed == MajorityClock.UNKNOWN ? 0 : loop.nowNs() / 1_000 + agreed;
         link.send(Codec.encode(new Reading(
-                question.askedNs(), loop.wallMicros(), agreedMicros, contact.isPulling(membership.self()))));
+                question.askedNs(), loop.wallMicros(), agreedMicros, contact.isPulling(membership.self()), seat)));
     }
 
     private void update() {
@@ -148,6 +151,7 @@ public final class ClusterClock {
                 toldOffsetMicros = Math.max(toldOffsetMicros, offsetOf(reading.agreedMicros()));
             }
             contact.pulling(link.router(), reading.pulling());
+            contact.seated(link.router(), reading.seat());
             contact.answered(link.router(), reading.askedNs());
             boolean first = !others.containsKey(link.router());
             others.computeIfAbsent(link.router(), router -> new PeerClock())

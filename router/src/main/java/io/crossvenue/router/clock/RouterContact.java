@@ -1,9 +1,11 @@
 package io.crossvenue.router.clock;
 
+import io.crossvenue.core.history.RouterSeat;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -16,10 +18,11 @@ public final class RouterContact {
     /** By router, when the last question that it answered was asked. */
     private final Map<Integer, Long> askedNs = new HashMap<>();
 
+    private final Map<Integer, RouterSeat> seats = new TreeMap<>();
     private final Set<Integer> pulling = ConcurrentHashMap.newKeySet();
     private volatile @Nullable Span unbroken;
 
-    private record Span(long sinceNs, long untilNs) {}
+    private record Span(long sinceNs, long untilNs, List<RouterSeat> routers) {}
 
     RouterContact(LongSupplier nowNs) {
         this.nowNs = nowNs;
@@ -32,9 +35,15 @@ public final class RouterContact {
         return span == null || now - span.untilNs >= 0 ? 0 : now - span.sinceNs;
     }
 
-    /** Whether every router is in touch, and none has a pull for which the kill switch has yet to go on. */
-    public boolean rulesOutAPull() {
-        return unbrokenForNs() > 0 && pulling.isEmpty();
+    /** Every router, if all are in touch and none has a pull for which the kill switch has yet to go on. Otherwise none. */
+    public List<RouterSeat> withoutAPull() {
+        Span span = unbroken;
+        return span != null && unbrokenForNs() > 0 && pulling.isEmpty() ? span.routers : List.of();
+    }
+
+    /** The router may be this one. */
+    void seated(int router, long seat) {
+        seats.put(router, new RouterSeat(router, seat));
     }
 
     /** The router may be this one. */
@@ -56,6 +65,7 @@ public final class RouterContact {
 
     void lost(int router) {
         askedNs.remove(router);
+        seats.remove(router);
         unbroken = null;
         pulling.remove(router);
     }
@@ -66,6 +76,6 @@ public final class RouterContact {
                 .mapToLong(router -> now - askedNs.getOrDefault(router, now - SILENCE_NS))
                 .max()
                 .orElse(0);
-        unbroken = new Span(now - unbrokenForNs(), now - silenceNs + SILENCE_NS);
+        unbroken = new Span(now - unbrokenForNs(), now - silenceNs + SILENCE_NS, List.copyOf(seats.values()));
     }
 }

@@ -7,25 +7,31 @@ import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.history.History;
 import io.crossvenue.platform.Host;
 import io.crossvenue.platform.Loop;
+import io.crossvenue.replication.format.BinaryFields;
 import io.crossvenue.replication.log.WholeFiles;
+import io.crossvenue.replication.log.WitnessNote;
 import io.crossvenue.router.front.Front;
 import io.crossvenue.router.front.PartlySaved;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** An operator's request to turn on the desk's kill switch, kept on this router's disk until the cluster has taken it. */
+/** An operator's request to turn on the desk's kill switch, kept on this router's disk and beside its witnesses until the cluster has taken it. */
 final class KillRequest {
     private static final Logger LOG = LoggerFactory.getLogger(KillRequest.class);
     private static final String FILE = "kill-request";
     private static final long RETRY_NS = 100 * Time.MILLIS;
+    private static final long SAVE_WITHIN_NS = 1_000 * Time.MILLIS;
 
     private final Host host;
+    private final boolean folderFound;
     private final Loop loop;
     private final Path dataDir;
     private final Path folder;
@@ -36,6 +42,13 @@ final class KillRequest {
     /** Who asked; empty if nobody has. */
     private String by = "";
 
+    /** How many requests the cluster has taken. */
+    private int taken;
+
+    private @Nullable WitnessNote note;
+
+    private record Noted(boolean saved, String operator) {}
+
     /** Call it from outside any loop. Everything else is on the loop, to which the front belongs too. */
     KillRequest(Host host, Loop loop, Path dataDir, Supplier<Front> front, Consumer<Boolean> pending) {
         this.pending = pending;
@@ -45,6 +58,7 @@ final class KillRequest {
         this.front = front;
         folder = dataDir.resolve("pull");
         worker = host.newWorker("kill-request");
+        folderFound = host.disk().exists(folder);
         if (host.disk().exists(folder.resolve(FILE))) {
             String saved = StandardCharsets.UTF_8
                     .decode(WholeFiles.read(host.disk(), folder.resolve(FILE)))
@@ -53,18 +67,63 @@ final class KillRequest {
         }
     }
 
-    /** Tells why the request could not be saved, or nothing. A bad disk must not keep children live. */
-    void make(String operator, Consumer<String> saved) {
+    /** Takes up a request that the disk has lost, or never took. An operator who deletes the file leaves its folder. */
+    void keepIn(WitnessNote kept) {
+        note = kept;
+        Noted noted = kept.read(from ->
+                new Noted(BinaryFields.flag(from), new String(BinaryFields.bytes(from), StandardCharsets.UTF_8)));
+        if (noted != null && !(noted.saved && folderFound)) {
+            start(noted.operator);
+            save(noted.operator, failure -> {});
+        } else if (by.isEmpty()) {
+            kept.delete();
+        }
+    }
+
+    /**
+     * A bad disk must not keep children live, so {@code then} runs soon whatever it does.
+     *
+     * @param unsaved told why the request is not on the disk, and then nothing once it is
+     */
+    @SuppressWarnings("FutureReturnValueIgnored")
+    void make(String operator, Consumer<String> unsaved, Runnable then) {
+        CompletableFuture<Boolean> waited = new CompletableFuture<>();
+        waited.thenRun(() -> loop.execute(() -> {
+            start(operator);
+            then.run();
+        }));
+        unsaved.accept("the disk has not answered");
+        loop.schedule(SAVE_WITHIN_NS, () -> waited.complete(true));
+        save(operator, failure -> {
+            unsaved.accept(failure);
+            waited.complete(true);
+        });
+    }
+
+    private void save(String operator, Consumer<String> saved) {
+        note(new Noted(false, operator));
+        int takenBefore = taken;
         worker.execute(() -> {
-            String failure = save(operator);
+            String failure = write(operator);
             loop.execute(() -> {
-                start(operator);
+                if (failure.isEmpty() && taken == takenBefore) {
+                    note(new Noted(true, operator));
+                }
                 saved.accept(failure);
             });
         });
     }
 
-    private String save(String operator) {
+    private void note(Noted noted) {
+        byte[] operator = noted.operator.getBytes(StandardCharsets.UTF_8);
+        if (note != null) {
+            note.write(
+                    1 + Integer.BYTES + operator.length,
+                    to -> BinaryFields.putBytes(to.put(BinaryFields.flag(noted.saved)), operator));
+        }
+    }
+
+    private String write(String operator) {
         try {
             WholeFiles.replace(host.disk(), folder, FILE, operator.getBytes(StandardCharsets.UTF_8));
             host.disk().syncFolder(dataDir);
@@ -94,6 +153,10 @@ final class KillRequest {
                     || (before > 0 && desk.revision() > before && desk.kills().contains(Kill.DESK))) {
                 LOG.warn("The desk's kill switch is on, after a {}", by);
                 by = "";
+                taken++;
+                if (note != null) {
+                    note.delete();
+                }
                 pending.accept(false);
                 worker.execute(this::delete);
             } else {

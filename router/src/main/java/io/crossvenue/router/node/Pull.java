@@ -3,6 +3,7 @@ package io.crossvenue.router.node;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.platform.Loop;
+import io.crossvenue.replication.log.WitnessNote;
 import io.crossvenue.router.LoopTime;
 import io.crossvenue.router.RouterSettings;
 import io.crossvenue.router.front.Front;
@@ -43,14 +44,17 @@ final class Pull {
         known = new KnownVenues(context.host(), context.settings().dataDir());
     }
 
+    void keepRequestIn(WitnessNote note) {
+        killRequest.keepIn(note);
+    }
+
     void deskHeard(Desk desk) {
         known.heard(desk);
     }
 
     /** Saves the kill request, and then logs on to every shard's sessions, unless a pull is under way. */
     void start(String operator, String cluster, Consumer<PullReport> started) {
-        killRequest.make(operator, failure -> {
-            unsaved = failure;
+        killRequest.make(operator, why -> unsaved = why, () -> {
             begun = true;
             if (report().done()) {
                 sessions = IntStream.range(0, context.settings().membership().shards())

@@ -113,7 +113,10 @@ public final class Router {
         replication.placementKeeper().dateBy(context.clock().ofCluster()::micros);
         pull = new Pull(context, control, this::deskFront);
         followDesk(control, pull::deskHeard);
-        whenIdentified(control, cluster -> context.clock().link(replication.peers()));
+        whenIdentified(control, cluster -> {
+            pull.keepRequestIn(replication.note("pull"));
+            context.clock().link(replication.peers(), replication.seat());
+        });
         CurrentPlacement placement = replication.peers().placement();
         List<HeldShard> first = hold(placement.get());
         feeds = context.newFeeds(feedsLoop(host), membership.shards());

@@ -67,7 +67,6 @@ public final class HistoryCheck {
     public void majorityReturned() {
         if (pulls.majorityReturned()) {
             audits.values().forEach(VenueAudit::start);
-            pulls.watch();
         }
     }
 
