@@ -6,8 +6,8 @@
 
 | Sign | Why it is enough |
 |---|---|
-| Every router is in touch, and none has a kill request waiting. | A router keeps that request on disk, and tells of it with its clock's readings. |
-| A venue shows a child live that it had acknowledged before the majority returned. | A pull that was complete left none. An order whose own child was cancelled meanwhile needs this sign from that child's venue. |
+| Every data folder from before the outage is in touch, and none has a kill request waiting. | A router keeps that request on disk, and tells of it with its clock's readings. |
+| A venue shows a child live that it had acknowledged before the majority returned. | A pull that cleared that venue left none. The sign frees the orders that rested there. An order that rested nowhere needs it from each venue that it may use. An order whose own child was cancelled meanwhile needs this sign from that child's venue. |
 | An operator runs `admin unkill desk`. | Only an operator pulls. |
 
 So a desk with resting children goes on after one list, with no operator. The doubt is in the log (`PossiblePull`), and outlasts a change of leader. Each outage has its own. At first a second outage only extended the first one's doubt, and a model-run tester showed that this froze orders whose children were live.
@@ -20,4 +20,12 @@ So a desk with resting children goes on after one list, with no operator. The do
 - *Take any cancel from the outage for unlogged.* That stops the desk and cancels every order whenever one move was under way, which on a busy desk is always.
 - *Refuse new orders too.* A desk that only takes has no child to show, so it would need an operator whenever two routers of three came back.
 
-**What is left.** No kill is saved, so new orders trade until the router returns, and the pull's report says so. A router that returns with an empty disk has forgotten its pull, and counts as having made none. `aPullOutlivesItsRoutersDisk` shows that, and is marked as expected to fail.
+**Whose word counts.** At first any router of the placement could say that it had made no pull, even on an empty disk, and a retired one was not asked. Now the log holds each router's seat, which is new for a folder that began empty, as of the last time that all were in touch. A doubt keeps that list, and only those folders can end it.
+Comparing a folder's age with the outage's start needs no entry, but one slow clock would then decide.
+The kill request is also noted beside the witnesses, so with no reboot it outlasts an empty, old, full or hung disk.
+
+**What is left.** `PullOutlivesItsRouterTest` has a marked test for each of the first two.
+
+- *New orders trade until the router returns.* Holding them too was built. It stopped the desk in five tests of other promises, such as a power cut that also costs a disk. With no child at a venue, the other two routers see the same with and without a pull, and without one they are promised to trade.
+- *A router that returns rebooted, on a copy of its disk from before the pull,* looks just like one that lost power. Distrusting every rebooted router would need an operator after each power cut.
+- *A pull that died in the middle of a venue* leaves a live child there, which frees an order whose cancel was already logged. That pull never reported the venue as clear.

@@ -1,6 +1,7 @@
 package io.crossvenue.lab.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Kill;
@@ -11,6 +12,7 @@ import io.crossvenue.core.order.Status;
 import io.crossvenue.venue.config.Fault;
 import io.crossvenue.venue.config.Faults;
 import io.crossvenue.venue.config.VenueEvent;
+import io.crossvenue.virtual.Storage;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -19,6 +21,8 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Only the router that pulls knows of it. The others come back while that one is down. */
 class PullOutlivesItsRouterTest {
@@ -153,6 +157,32 @@ class PullOutlivesItsRouterTest {
 
         assertThat(routers.liveAtVenue()).isZero();
         assertThat(routers.ask(front -> front.health(0)).kills()).containsExactly(Kill.DESK);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/possible-pulls.md", withExceptions = MultipleFailuresError.class)
+    void aPullOutlivesARebootOntoAnOldDisk() {
+        place(State.RECALLED);
+        Storage.Image old = third.machine.disk().copy();
+        outage(Loss.CRASH, true);
+
+        third.machine.powerOff();
+        third.machine.disk().restore(old);
+        third.start();
+        routers.runFor(10_000);
+
+        assertSoftly(promise -> promise.assertThat(routers.liveAtVenue()).isZero());
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/possible-pulls.md", withExceptions = MultipleFailuresError.class)
+    void noNewOrderTradesAfterAPull() {
+        outage(Loss.CRASH, true);
+
+        routers.await(routers.send(front -> front.submit(Routers.key("new"), Routers.RESTING))::isDone);
+        routers.runFor(1_000);
+
+        assertSoftly(promise -> promise.assertThat(routers.liveAtVenue()).isZero());
     }
 
     @Test
