@@ -12,7 +12,7 @@ import io.crossvenue.core.money.Rounding;
 import io.crossvenue.core.venue.Guarantees;
 import io.crossvenue.platform.Address;
 import io.crossvenue.venuekalshi.link.KalshiAccount;
-import io.crossvenue.venuekalshi.markets.ExchangeShards;
+import io.crossvenue.venuekalshi.markets.FeedFacts;
 import io.crossvenue.venuekalshi.markets.KalshiFeed;
 import io.crossvenue.venuekalshi.markets.MarketPages;
 import io.crossvenue.venuekalshi.markets.RecentFees;
@@ -36,7 +36,7 @@ public final class KalshiAdapter implements VenueAdapter {
     /** A client id has up to 64 characters, of which a child's id takes 32, and the shard's number and two separators 6. */
     private static final int LOGON_NAME_MAX = 26;
 
-    private final ExchangeShards exchanges = new ExchangeShards();
+    private final FeedFacts facts = new FeedFacts();
     private final RecentFees fees = new RecentFees();
     private volatile @Nullable SigningKey key;
 
@@ -104,12 +104,12 @@ public final class KalshiAdapter implements VenueAdapter {
 
     @Override
     public OrderSession openOrders(VenueAccess venue, int shard, OrderSession.Listener listener) {
-        return new KalshiOrderSession(account(venue), venue.logonName() + "-" + shard, exchanges, listener);
+        return new KalshiOrderSession(account(venue), venue.logonName() + "-" + shard, facts, listener);
     }
 
     @Override
     public FeedSession openFeed(VenueAccess venue, FeedSession.Listener listener) {
-        return new KalshiFeed(account(venue), exchanges, fees, listener);
+        return new KalshiFeed(account(venue), facts, fees, listener);
     }
 
     @Override

@@ -32,7 +32,7 @@ public final class StrayInquiry extends SideInquiry {
         /** The venue does not have the child, and can no longer take it. */
         void neverArrived();
 
-        /** The venue did not have the child after it had refused its cancel, but cannot rule out that it is on its way. */
+        /** The venue did not have the child after it had refused its cancel or closed its fence, but cannot prove that it never will. */
         void notFound();
     }
 
@@ -99,7 +99,7 @@ public final class StrayInquiry extends SideInquiry {
     private void notFound(VenueReport.NotFound answer) {
         if (poller.finality.cannotArrive(this, answer.asOfMicros())) {
             owner.neverArrived();
-        } else if (!poller.finality.cannotArrive(this, Long.MAX_VALUE) && answer.asOfMicros() >= cancelRefusedMicros) {
+        } else if (!poller.finality.cannotArrive(this, Long.MAX_VALUE) && (answer.fenced() || answer.asOfMicros() >= cancelRefusedMicros)) {
             owner.notFound();
         }
     }

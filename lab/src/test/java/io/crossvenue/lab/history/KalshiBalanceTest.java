@@ -27,11 +27,8 @@ class KalshiBalanceTest {
     private long otherShardReadsFromNs = Long.MAX_VALUE;
 
     @Test
-    @ExpectedToFail(
-            value = "KalshiOrderSession.poll reads every 2 s exactly, and ignores a refusal",
-            withExceptions = MultipleFailuresError.class)
     void aDepositIsSeenBesideAnotherShardsReads() {
-        routers.nodes.forEach(node -> node.faults.dialsWith = this::limited);
+        KalshiFront.rewriteAnswers(routers, this::limited);
         routers.play(new VenueEvent.Cut(1.0));
         routers.runFor(10_000);
         assertThat(lastReadNs).isPositive();
@@ -42,31 +39,20 @@ class KalshiBalanceTest {
                 new ObjectMapper().convertValue(Map.of("cash", "100000"), SettingsChange.class), null));
         routers.runFor(30_000);
 
-        long free = freeDollars();
-        assertSoftly(promise -> promise.assertThat(free).isEqualTo(100_000));
+        assertThat(freeDollars()).isEqualTo(100_000);
     }
 
     private long freeDollars() {
         return routers.ask(Front::balances).get("alder").freeMicros() / 1_000_000;
     }
 
-    private Connection.Handler limited(Connection.Handler handler) {
-        return FaultyAdapter.proxy(Connection.Handler.class, (proxy, method, given) -> {
-            if (method.getName().equals("received")) {
-                given[0] = limited((ByteBuffer) given[0]);
-            }
-            return method.invoke(handler, given);
-        });
-    }
-
-    private ByteBuffer limited(ByteBuffer bytes) {
-        String answer = StandardCharsets.ISO_8859_1.decode(bytes).toString();
+    private String limited(String answer) {
         if (answer.contains("balance_dollars")) {
             lastReadNs = routers.world.nowNs();
             if (lastReadNs >= otherShardReadsFromNs && (lastReadNs - otherShardReadsFromNs) / SECOND_NS % 2 == 0) {
                 answer = answer.replace("200 OK", "429 Too Many Requests");
             }
         }
-        return StandardCharsets.ISO_8859_1.encode(answer);
+        return answer;
     }
 }

@@ -1,6 +1,19 @@
 package io.crossvenue.lab.history;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import io.crossvenue.core.order.Child;
+import io.crossvenue.venue.config.Fault;
+import io.crossvenue.venue.config.Faults;
+import io.crossvenue.core.plan.ListingState;
+import io.crossvenue.core.plan.MergedBook;
+import io.crossvenue.core.order.Outcome;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.order.OrderKey;
@@ -94,6 +107,95 @@ class KalshiFaultsTest {
         assertThat(routers.order("resting").isFinal()).isTrue();
         assertThat(routers.order("resting").stop()).isNotEqualTo(Stop.OPERATOR);
         assertThat(kills(routers.leader())).isEmpty();
+    }
+
+    @Test
+    void aCloseOnTheFeedExplainsACancelThoughReadsStillShowTheMarketOpen() {
+        reconnectThrough(KalshiFaultsTest::stillOpen);
+        routers.rest("resting");
+
+        routers.leader().host.kill();
+        routers.play(new VenueEvent.Close("C0"));
+        routers.runFor(5_000);
+
+        assertThat(routers.order("resting").children()).extracting(Child::reason).containsExactly("closed");
+    }
+
+    @Test
+    @ExpectedToFail(value = "CancelCauses believes a cached read", withExceptions = MultipleFailuresError.class)
+    void soDoesOneThatTheFeedMissed() {
+        AtomicBoolean cached = new AtomicBoolean(true);
+        reconnectThrough(answer -> cached.get() ? stillOpen(answer) : answer);
+        routers.rest("resting");
+
+        routers.play(new VenueEvent.Cut(0.3));
+        routers.play(new VenueEvent.Close("C0"));
+        routers.runFor(4_000);
+        cached.set(false);
+        routers.runFor(30_000);
+
+        List<Child> children = routers.order("resting").children();
+        assertSoftly(promise -> promise.assertThat(children).extracting(Child::reason).containsExactly("closed"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aPauseOfOneExchangeShardStopsOnlyItsMarkets(int paused) {
+        String flags = "\"trading_active\":%s,\"intra_exchange_transfers_active\":%s,\"exchange_index";
+        String ofPaused = paused == 0 ? "(?=_statuses|\":0)" : "(?=\":1)";
+        reconnectThrough(answer -> answer.replaceAll(flags.formatted(true, false) + ofPaused, flags.formatted(false, true)));
+        routers.offerAt("0.40");
+        routers.runFor(100);
+
+        MergedBook book = routers.ask(front -> front.book("C0", Outcome.YES));
+
+        assertThat(book.listings()).noneMatch(ListingState::halted);
+        assertThat(book.asks().isEmpty()).isEqualTo(paused == 0);
+    }
+
+    @Test
+    void noChildLeavesWithoutAGroupAndTheGroupIsAskedForUntilItIsMade() {
+        AtomicBoolean failing = new AtomicBoolean(true);
+        reconnectThrough(answer -> failing.get() && answer.contains("{\"order_group_id\"")
+                ? answer.replaceFirst("HTTP/1.1 20.", "HTTP/1.1 503")
+                : answer);
+
+        assertThat(routers.trade("early", 10).filled()).isZero();
+        assertThat(routers.childrenAtVenue()).isZero();
+
+        failing.set(false);
+        routers.runFor(3_000);
+        assertThat(routers.trade("later", 10).children()).singleElement().matches(child -> child.filled() == 10_00);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLostChildIsShutOutEvenIfReadsFailAndThenHoldsUpNoExport(boolean readsFail) {
+        AtomicBoolean failing = new AtomicBoolean();
+        reconnectThrough(answer -> failing.get() && answer.contains("\"orders\":") ? answer.replace("200 OK", "503 No") : answer);
+        failing.set(readsFail);
+        routers.play(new VenueEvent.SetFaults(Faults.NONE.with(Fault.LOST_ORDER, 1), 1.0));
+        routers.ask(front -> front.submit(Routers.key("lost"), Routers.RESTING));
+        routers.runFor(12_000);
+        assertThat(routers.venueRecord()).contains("groupTriggered");
+
+        failing.set(false);
+        String child = routers.order("lost").children().get(0).id();
+        routers.ask(front -> front.settleByHand("", child, List.of(), "lost", false));
+        routers.runFor(10_000);
+
+        long until = routers.world.wallMicros() - 5_000_000;
+        routers.ask(front -> front.checkHeard("", until));
+    }
+
+    private static String stillOpen(String answer) {
+        return answer.replace("\"status\":\"closed\"", "\"status\":\"active\"");
+    }
+
+    private void reconnectThrough(UnaryOperator<String> rule) {
+        KalshiFront.rewriteAnswers(routers, rule);
+        routers.play(new VenueEvent.Cut(1.0));
+        routers.runFor(10_000);
     }
 
     private long groups() {

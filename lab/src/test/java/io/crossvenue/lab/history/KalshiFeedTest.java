@@ -42,6 +42,7 @@ class KalshiFeedTest implements FeedSession.Listener {
     private final Venue venue = new Venue(world.machine("alder").start(), config);
     private final List<Long> caughtUpAtEachChange = new ArrayList<>();
     private final List<Integer> resolved = new ArrayList<>();
+    private final List<Boolean> halts = new ArrayList<>();
     private Map<Integer, String> symbols = Map.of(0, "C0");
     private FeedSession feed;
     private long caughtUpMicros;
@@ -97,6 +98,18 @@ class KalshiFeedTest implements FeedSession.Listener {
         assertThat(resolved).contains(2_500);
     }
 
+    @Test
+    void aHaltAndItsEndAreHeardThoughEachReadTakesOverASecond() {
+        open();
+        play(new VenueEvent.SetSettings(
+                new ObjectMapper().convertValue(Map.of("latencyMs", Map.of("median", 1_200, "p99", 1_200)), SettingsChange.class), null));
+
+        play(new VenueEvent.Halt(10.0));
+        world.runFor(Duration.ofSeconds(20));
+
+        assertThat(halts).containsExactly(true, false);
+    }
+
     private void open() {
         Host host = world.machine("router of " + symbols.size()).start();
         Loop loop = host.newLoop("feeds");
@@ -149,5 +162,7 @@ class KalshiFeedTest implements FeedSession.Listener {
     }
 
     @Override
-    public void halted(boolean halted) {}
+    public void halted(boolean halted) {
+halts.add(halted);
+}
 }

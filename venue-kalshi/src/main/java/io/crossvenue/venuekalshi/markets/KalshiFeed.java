@@ -46,7 +46,7 @@ public final class KalshiFeed implements FeedSession {
     private static final int SPARING_POLLS_PER_READ = 4;
 
     private final Loop loop;
-    private final ExchangeShards exchanges;
+    private final FeedFacts facts;
     private final Listener router;
     private final KalshiStream stream;
     private final RestPool reads;
@@ -58,8 +58,10 @@ public final class KalshiFeed implements FeedSession {
     /** Those of them that are read only because it is their turn. */
     private final Set<MarketBook> routine = new HashSet<>();
 
-    /** Only the latest poll is heard, so that a late answer cannot undo a newer one. */
+    /** Polls are numbered, so that a late answer cannot undo a newer one. */
     private long polls;
+
+    private long lastPollHeard;
 
     /** The same for reads of markets, which are numbered from 1. */
     private long lastRead;
@@ -73,14 +75,17 @@ public final class KalshiFeed implements FeedSession {
     private boolean halted;
     private boolean closed;
 
+    /** Empty if all are paused, which is a halt of the venue. */
+    private Set<Integer> pausedExchanges = Set.of();
+
     /** By how much the last change trailed the engine when it was sent. */
     private long lagMicros;
 
     private long throughMicros;
     private long saidMicros;
 
-    public KalshiFeed(KalshiAccount account, ExchangeShards exchanges, RecentFees recentFees, Listener router) {
-        this.exchanges = exchanges;
+    public KalshiFeed(KalshiAccount account, FeedFacts facts, RecentFees recentFees, Listener router) {
+        this.facts = facts;
         this.router = router;
         loop = account.loop();
         reads = new RestPool(account, account.reads());
@@ -148,11 +153,9 @@ public final class KalshiFeed implements FeedSession {
         long poll = ++polls;
         reads.get("/exchange/status", answer -> {
             spareIfOverLimit(answer);
-            if (answer.ok()
-                    && poll == polls
-                    && halted == answer.body().path("trading_active").asBoolean(true)) {
-                halted = !halted;
-                router.halted(halted);
+            if (answer.ok() && poll > lastPollHeard) {
+                lastPollHeard = poll;
+                heardStatus(answer.body());
             }
         });
         for (int i = 0; i < inTurn.size() && toRead.size() < TICKERS_PER_READ; i++) {
@@ -162,6 +165,24 @@ public final class KalshiFeed implements FeedSession {
             inTurn.add(inTurn.remove());
         }
         readMarkets();
+    }
+
+    /** The top of the status speaks only for exchange shard 0. */
+    private void heardStatus(JsonNode status) {
+        Map<Integer, JsonNode> byExchange = new HashMap<>(Map.of(0, status));
+        status.path("exchange_index_statuses")
+                .forEach(each -> byExchange.putIfAbsent(each.path("exchange_index").asInt(), each));
+        boolean anyTrades = byExchange.values().removeIf(each -> each.path("trading_active").asBoolean(true));
+        Set<Integer> paused = anyTrades ? byExchange.keySet() : Set.of();
+        facts.partlyPaused(!paused.isEmpty());
+        if (!paused.equals(pausedExchanges)) {
+            pausedExchanges = paused;
+            inTurn.stream().filter(MarketBook::described).forEach(this::show);
+        }
+        if (halted == anyTrades) {
+            halted = !anyTrades;
+            router.halted(halted);
+        }
     }
 
     private void readAwaitedMarkets() {
@@ -233,9 +254,9 @@ public final class KalshiFeed implements FeedSession {
     private @Nullable KalshiMarket show(MarketBook book) {
         KalshiMarket market = book.news.current(stream.venueMicros());
         if (market != null) {
-            exchanges.learn(market);
+            facts.learn(market);
         }
-        book.describe(market);
+        book.describe(market == null ? null : market.unlessOn(pausedExchanges));
         return market;
     }
 

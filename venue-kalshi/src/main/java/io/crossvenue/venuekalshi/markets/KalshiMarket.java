@@ -42,6 +42,21 @@ public record KalshiMarket(
                         : null);
     }
 
+    /** A cached read can still show a market as open after its scheduled close. */
+    public static KalshiMarket asOf(JsonNode json, long venueMicros) {
+        KalshiMarket market = of(json);
+        long closeMicros = KalshiJson.time(json, "close_time");
+        return closeMicros != 0 && closeMicros <= venueMicros
+                ? market.with(FeedSession.SymbolState.CLOSED, market.payout)
+                : market;
+    }
+
+    KalshiMarket unlessOn(Set<Integer> pausedExchanges) {
+        return state == FeedSession.SymbolState.OPEN && pausedExchanges.contains(exchange == null ? 0 : exchange)
+                ? with(FeedSession.SymbolState.UNLISTED, null)
+                : this;
+    }
+
     public boolean hasClosed() {
         return state == FeedSession.SymbolState.CLOSED;
     }

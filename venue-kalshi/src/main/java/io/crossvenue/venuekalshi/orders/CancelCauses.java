@@ -1,5 +1,6 @@
 package io.crossvenue.venuekalshi.orders;
 
+import io.crossvenue.venuekalshi.markets.FeedFacts;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.crossvenue.core.Time;
 import io.crossvenue.platform.Loop;
@@ -16,7 +17,6 @@ import java.util.Set;
 final class CancelCauses {
     private static final long READ_AGAIN_NS = 300 * Time.MILLIS;
     private static final int TICKERS_PER_READ = 100;
-    private static final int CLOSED_KEPT = 10_000;
 
     /** Any further report is dropped, and the router finds it in a list. */
     private static final int WAITING_MAX = 10_000;
@@ -25,7 +25,11 @@ final class CancelCauses {
     private final AccountReads reads;
     private final OrderGroups groups;
     private final Set<Doubt> waiting = new LinkedHashSet<>();
-    private final Set<String> closed = new LinkedHashSet<>();
+    private final FeedFacts ofFeed;
+
+    /** Kept apart, since a cached read must not undo what the feed has heard. */
+    private final FeedFacts ofReads = new FeedFacts();
+
     private long lastRead;
     private boolean reading;
 
@@ -39,14 +43,15 @@ final class CancelCauses {
         }
     }
 
-    CancelCauses(Loop loop, AccountReads reads, OrderGroups groups) {
+    CancelCauses(Loop loop, AccountReads reads, OrderGroups groups, FeedFacts ofFeed) {
+        this.ofFeed = ofFeed;
         this.loop = loop;
         this.reads = reads;
         this.groups = groups;
     }
 
     boolean hasClosed(String ticker) {
-        return closed.contains(ticker);
+        return ofFeed.hasClosed(ticker) || ofReads.hasClosed(ticker);
     }
 
     /** Runs the task once the groups and these markets have been read anew, or at once if there are no markets. */
@@ -76,7 +81,7 @@ final class CancelCauses {
         String uri = RestPool.uri("/markets", "tickers", String.join(",", tickers), "limit", TICKERS_PER_READ);
         Loop.Timer again = loop.schedule(READ_AGAIN_NS, this::read);
         groups.read(() -> reads.get(uri, "markets", failure -> {}, body -> {
-            body.path("markets").forEach(this::learn);
+            body.path("markets").forEach(json -> ofReads.learn(KalshiMarket.asOf(json, reads.nowMicros())));
             for (Doubt doubt : asked) {
                 doubt.unreadTickers.removeAll(tickers);
                 if (doubt.unreadTickers.isEmpty() && waiting.remove(doubt)) {
@@ -88,14 +93,5 @@ final class CancelCauses {
                 read();
             }
         }));
-    }
-
-    /** A market can open again. */
-    private void learn(JsonNode json) {
-        KalshiMarket market = KalshiMarket.of(json);
-        closed.remove(market.ticker());
-        if (market.hasClosed() && closed.add(market.ticker()) && closed.size() > CLOSED_KEPT) {
-            closed.remove(closed.iterator().next());
-        }
     }
 }

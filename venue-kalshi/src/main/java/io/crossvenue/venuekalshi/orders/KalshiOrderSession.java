@@ -15,11 +15,13 @@ import io.crossvenue.venuekalshi.link.KalshiAccount;
 import io.crossvenue.venuekalshi.link.KalshiStream;
 import io.crossvenue.venuekalshi.link.RestAnswer;
 import io.crossvenue.venuekalshi.link.RestPool;
-import io.crossvenue.venuekalshi.markets.ExchangeShards;
+import io.crossvenue.venuekalshi.markets.FeedFacts;
 import io.crossvenue.venuekalshi.wire.KalshiJson;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.TreeSet;
 
 /**
@@ -49,7 +51,7 @@ public final class KalshiOrderSession implements OrderSession {
     private static final long CLOCK_MARGIN_MICROS = 2_000_000;
 
     private final KalshiAccount account;
-    private final ExchangeShards exchanges;
+    private final FeedFacts facts;
     private final Listener router;
     private final KalshiStream stream;
     private final RestPool writes;
@@ -60,19 +62,21 @@ public final class KalshiOrderSession implements OrderSession {
     private final OrderQueries queries;
     private final AccountLists lists;
     private final Set<String> channelsAwaited = new TreeSet<>(Set.of("fill", "user_orders"));
+    private final SplittableRandom jitter;
     private boolean loggedOn;
 
     /** @param name what keeps this shard's orders apart from the account's others */
-    public KalshiOrderSession(KalshiAccount account, String name, ExchangeShards exchanges, Listener router) {
+    public KalshiOrderSession(KalshiAccount account, String name, FeedFacts facts, Listener router) {
         this.account = account;
-        this.exchanges = exchanges;
+        this.facts = facts;
         this.router = router;
         stream = new KalshiStream(account, account.userStream(), BEAT_NS, new Frames());
         writes = new RestPool(account, account.trading());
         reads = new AccountReads(new RestPool(account, account.reads()), stream::venueMicros);
+        jitter = new SplittableRandom(name.hashCode() + account.loop().nowNs());
         children = new KnownChildren(name);
         groups = new OrderGroups(account.loop(), name, writes, reads.pool);
-        news = new OrderNews(children, groups, new CancelCauses(account.loop(), reads, groups));
+        news = new OrderNews(children, groups, new CancelCauses(account.loop(), reads, groups, facts));
         queries = new OrderQueries(reads, children, groups, news, router);
         lists = new AccountLists(reads, children, news, router);
     }
@@ -89,12 +93,16 @@ public final class KalshiOrderSession implements OrderSession {
 
     @Override
     public String fence(String symbol, boolean rests) {
-        Integer exchange = exchanges.of(symbol);
-        return exchange == null ? "" : groups.fence(exchange, rests);
+        return groups.fence(Objects.requireNonNullElse(facts.exchangeOf(symbol), 0), rests);
     }
 
     @Override
     public void place(VenueOrder child) {
+        if (child.fence().isEmpty()) {
+            // If it were lost on the way, nothing could shut it out.
+            account.loop().execute(() -> router.report(rejected(child, VenueReport.Trouble.NONE, "no order group")));
+            return;
+        }
         ObjectNode order = KalshiJson.object()
                 .put("ticker", child.symbol())
                 .put("client_order_id", children.clientId(child.childId()))
@@ -107,12 +115,9 @@ public final class KalshiOrderSession implements OrderSession {
         if (child.expireMicros() != 0) {
             order.put("expiration_time", AccountReads.seconds(child.expireMicros()));
         }
-        Integer exchange = exchanges.of(child.symbol());
-        if (exchange != null) {
-            order.put("exchange_index", exchange);
-        }
         groups.join(child, order);
         children.of(child.childId()).searchFromMicros = stream.venueMicros() - CLOCK_MARGIN_MICROS;
+        children.of(child.childId()).sentHere = true;
         writes.send(
                 HttpMethod.POST,
                 ORDERS,
@@ -140,11 +145,11 @@ public final class KalshiOrderSession implements OrderSession {
                 "market_ticker",
                 ticker,
                 "exchange_index",
-                exchanges.of(ticker));
+                facts.exchangeOf(ticker));
         writes.send(HttpMethod.DELETE, uri, null, answer -> {
             if (!answer.ok()) {
                 router.report(new VenueReport.Unclear(
-                        child.childId, stream.venueMicros(), VenueReport.About.CANCEL, OrderRefusals.trouble(answer)));
+                        child.childId, stream.venueMicros(), VenueReport.About.CANCEL, trouble(answer)));
             }
         });
     }
@@ -205,7 +210,7 @@ public final class KalshiOrderSession implements OrderSession {
         long now = stream.venueMicros();
         if (!OrderRefusals.isFinal(answer)) {
             return new VenueReport.Unclear(
-                    child.childId(), now, VenueReport.About.ORDER, OrderRefusals.trouble(answer));
+                    child.childId(), now, VenueReport.About.ORDER, trouble(answer));
         }
         String reason = OrderRefusals.reason(answer);
         children.ended(children.of(child.childId()));
@@ -213,8 +218,18 @@ public final class KalshiOrderSession implements OrderSession {
         if (reason.equals(OrderRefusals.FENCED)) {
             groups.refused(child);
         }
-        return new VenueReport.Found(
-                child.childId(), now, 0, now, ChildState.REJECTED, 0, List.of(), OrderRefusals.trouble(answer), reason);
+        return rejected(child, trouble(answer), reason);
+    }
+
+    private VenueReport rejected(VenueOrder child, VenueReport.Trouble trouble, String reason) {
+        long now = stream.venueMicros();
+        return new VenueReport.Found(child.childId(), now, 0, now, ChildState.REJECTED, 0, List.of(), trouble, reason);
+    }
+
+    /** One exchange shard's pause is no halt of the venue. */
+    private VenueReport.Trouble trouble(RestAnswer answer) {
+        VenueReport.Trouble trouble = OrderRefusals.trouble(answer);
+        return trouble == VenueReport.Trouble.HALTED && facts.partlyPaused() ? VenueReport.Trouble.NONE : trouble;
     }
 
     private void logOn() {
@@ -229,13 +244,13 @@ public final class KalshiOrderSession implements OrderSession {
         if (!writes.isClosed()) {
             reads.askAsOf(failure -> {}, asOfMicros -> {});
             // Kalshi states only what is available, for all its exchange shards together.
-            // This read has a budget of its own.
+            // All shards share one such read a second. At a fixed pace, one could be refused every time.
             reads.get("/portfolio/balance", "balance_dollars", failure -> {}, body -> {
                 long micros = KalshiJson.money(body, "balance_dollars");
                 router.balance(micros, micros);
             });
 
-            account.loop().schedule(POLL_NS, this::poll);
+            account.loop().schedule(jitter.nextLong(POLL_NS / 2, POLL_NS * 3 / 2), this::poll);
         }
     }
 

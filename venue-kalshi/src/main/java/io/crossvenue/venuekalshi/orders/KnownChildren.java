@@ -34,6 +34,7 @@ final class KnownChildren {
         @Nullable
         Runnable cancelWhenFound;
 
+        boolean sentHere;
         boolean cancelSent;
 
         /** Searches have not found it among the orders from before this time on the venue's clock; 0 if nothing is known. */

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Fences, made of Kalshi's order groups. Each child joins a group, and a group that has been triggered takes no more orders, so
  * a child that is lost on the way can be shut out. Triggering also cancels the group's resting orders. So takers have groups of
- * their own, and only a few resting children share one. A child goes without a fence if no group is ready.
+ * their own, and only a few resting children share one. A child gets no fence if no group is ready, and is then not sent.
  */
 final class OrderGroups {
     private static final String PATH = "/portfolio/order_groups";
@@ -235,6 +235,12 @@ final class OrderGroups {
                     retire(replaced);
                 }
                 then.run();
+            } else {
+                loop.schedule(RETRY_NS, () -> {
+                    if (!writes.isClosed() && !current.containsKey(kind)) {
+                        create(kind, then);
+                    }
+                });
             }
         });
     }

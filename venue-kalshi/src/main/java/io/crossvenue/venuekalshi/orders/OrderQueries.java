@@ -57,8 +57,13 @@ final class OrderQueries {
     void ask(VenueOrder child, long madeMicros, long queryId, long afterSize) {
         long askedMicros = reads.asOfMicros();
         boolean fenced = groups.shutsOut(child);
+        KnownChildren.Known known = madeAt(child, madeMicros);
+        // Reads may be failing too, and this session would have heard of its own child by now.
+        if (known.sentHere && known.orderId == null && !children.hasEnded(known) && reads.nowMicros() - madeMicros > 3 * MISSING_MICROS) {
+            groups.shutOut(child);
+        }
         Consumer<RestAnswer> failed = answer -> unclear(child, OrderRefusals.trouble(answer));
-        search.find(madeAt(child, madeMicros), child.symbol(), failed, (json, asOfMicros) -> {
+        search.find(known, child.symbol(), failed, (json, asOfMicros) -> {
             KalshiOrder order = news.read(json);
             if (json.isMissingNode()) {
                 if (asOfMicros - madeMicros > MISSING_MICROS && children.of(child.childId()).orderId == null) {
