@@ -4,12 +4,14 @@ import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.lab.traffic.PlannedOrder;
 import io.crossvenue.platform.Loop;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One order as its trader sees it: submitted until acknowledged or refused, perhaps cancelled, and followed to its end. */
 final class ClientOrder {
     private static final String DROPPED = "dropped by the client, which could not send it in time";
+    private static final int NO_ROUTER = -1;
     private static final long FIRST_RETRY_NS = 10_000_000;
     private static final long RETRY_MAX_NS = 500_000_000;
     /** Longer than a router takes to answer, even if only to say that it does not know. */
@@ -27,7 +29,7 @@ final class ClientOrder {
     private int unsent;
 
     /** Submits that wait in the client, and have certainly not left. They count among those in doubt. */
-    private int waiting;
+    private final List<SubmitAnswer> waiting = new ArrayList<>(0);
 
     private Loop.Timer patience = () -> {};
     private boolean dropped;
@@ -72,6 +74,7 @@ final class ClientOrder {
     /** Whatever was asked on the old line will not be answered. */
     void lineReplaced() {
         dropIfOverdue();
+        waiting.forEach(SubmitAnswer::lineReplaced);
         if (submitting() && !(lastSentAside && linesAreHopeless())) {
             floor.record().retry(floor.now(), order, "reconnected");
             submit();
@@ -129,7 +132,7 @@ final class ClientOrder {
             submitElsewhere();
         } else if (line != null) {
             lastSentAside = false;
-            line.submit(order, new SubmitAnswer());
+            line.submit(order, new SubmitAnswer(trader.router()));
         }
     }
 
@@ -139,14 +142,33 @@ final class ClientOrder {
     }
 
     private void submitElsewhere() {
+        submitAside(floor.watch().another(trader.router(), submits));
+    }
+
+    /** A copy behind one that has not left would come no sooner, and would lengthen the queue that holds both up. */
+    private void repeatElsewhere(String reason) {
+        for (int turn = submits; turn < submits + floor.routers(); turn++) {
+            int router = floor.watch().another(trader.router(), turn);
+            if (waiting.stream().noneMatch(attempt -> attempt.router == router)) {
+                floor.record().retry(floor.now(), order, reason);
+                submitAside(router);
+                return;
+            }
+        }
+    }
+
+    private void submitAside(int router) {
         lastSentAside = true;
-        floor.dialer().submitAside(floor.watch().another(trader.router(), submits), order, new SubmitAnswer());
+        floor.dialer().submitAside(router, order, new SubmitAnswer(router));
     }
 
     /** Only if no attempt can have been saved. Any other order is repeated until its outcome is known. */
     private void dropIfOverdue() {
         long afterMicros = floor.dropAfterMicros();
-        if (afterMicros != 0 && submitting() && inDoubt == waiting && floor.now() - order.dueMicros() >= afterMicros) {
+        if (afterMicros != 0
+                && submitting()
+                && inDoubt == waiting.size()
+                && floor.now() - order.dueMicros() >= afterMicros) {
             dropped = true;
             giveUp();
             recordRefusal(DROPPED);
@@ -170,8 +192,7 @@ final class ClientOrder {
 
     private void losePatience() {
         if (submitting()) {
-            floor.record().retry(floor.now(), order, "no answer");
-            submitElsewhere();
+            repeatElsewhere("no answer");
             patience = floor.later(PATIENCE_NS, this::losePatience);
         }
     }
@@ -207,16 +228,22 @@ final class ClientOrder {
     private final class SubmitAnswer implements ReplyListener {
         private final long askedMicros = floor.now();
         private final int attempt = ++submits;
-        private boolean held;
+        private final boolean onLine = !lastSentAside;
+        private int router;
 
-        SubmitAnswer() {
+        SubmitAnswer(int router) {
+            this.router = router;
             inDoubt++;
+        }
+
+        /** What waited for the old line will never leave. */
+        void lineReplaced() {
+            router = onLine ? NO_ROUTER : router;
         }
 
         @Override
         public void waits() {
-            held = true;
-            waiting++;
+            waiting.add(this);
         }
 
         @Override
@@ -293,16 +320,14 @@ final class ClientOrder {
         }
 
         private void release() {
-            waiting -= held ? 1 : 0;
-            held = false;
+            waiting.remove(this);
         }
 
         private void retry(String reason) {
             floor.later(backoffNs(attempt), () -> {
                 dropIfOverdue();
                 if (submitting() && attempt == submits) {
-                    floor.record().retry(floor.now(), order, reason);
-                    submitElsewhere();
+                    repeatElsewhere(reason);
                 }
             });
         }

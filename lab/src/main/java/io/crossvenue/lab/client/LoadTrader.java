@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>When its connection closes, it dials another router, resumes from its cursor, and repeats unanswered submits
  *       and cancels.
- *   <li>When its router ignores probes for 150 ms, or is unready for 400 ms while another is ready, it does the same.
+ *   <li>When its router ignores probes and streams nothing for 150 ms, or is unready for 400 ms while another is ready, it does the same.
  *       Idle traders follow within about two seconds, and return when it has recovered. After a false alarm the 150 ms
  *       doubles for a while.
  *   <li>When its stream leaves a ping unanswered for 5 s, or its FIX session is silent for 17.5 s, it treats the
@@ -95,19 +95,19 @@ final class LoadTrader implements TraderLine.Listener {
         List.copyOf(clientOrders.values()).forEach(ClientOrder::lineReplaced);
     }
 
-    /** Leaves an unfit router, if there is news to wait for or {@code evenIfIdle}. Returns whether this one moved. */
-    boolean leave(int unfit, boolean evenIfIdle) {
-        boolean move = router == unfit && line != null && (evenIfIdle || isWaiting()) && mayMove();
+    /** Leaves a failing router, if there is news to wait for or {@code evenIfIdle}. Returns whether this one moved. */
+    boolean leave(int failing, boolean evenIfIdle) {
+        boolean move = router == failing && line != null && (evenIfIdle || isWaiting()) && mayMove();
         if (move) {
             dial(nextRouter());
         }
         return move;
     }
 
-    /** Dials now, if there is no line to a fit router and one could be had. */
+    /** Dials a fit router now, if there is no line or its router is failing. */
     void wake() {
         RouterWatch watch = floor.watch();
-        if ((line == null || (!watch.fit(router) && mayMove()))
+        if ((line == null || (watch.failing(router) && mayMove()))
                 && failedDials <= floor.routers()
                 && watch.fit(nextRouter())) {
             dial(nextRouter());
@@ -146,6 +146,7 @@ final class LoadTrader implements TraderLine.Listener {
 
     @Override
     public void streamed(OrderUpdate order) {
+        floor.watch().heard(router);
         read(order, ClientRecord.STREAMED);
     }
 

@@ -7,6 +7,9 @@ import java.util.function.IntPredicate;
 /**
  * Which routers are worth using. A paused router closes no connection, so each is probed all the time, and one verdict
  * moves all of its traders. Time is counted in ticks, so that a stall of this process condemns nobody.
+ *
+ * <p>A move costs handshakes and repeats, which feed an overload. So a doubt is enough to send new lines elsewhere
+ * ({@link #fit}), but not to give up those that the router has ({@link #failing}).
  */
 final class RouterWatch {
     private static final long TICK_NS = 25_000_000;
@@ -29,7 +32,7 @@ final class RouterWatch {
 
     private boolean stopped;
 
-    /** {@code leave} is told, on every tick, of each router that is unfit while another is ready, and {@code back} when a suspected one is ready again. */
+    /** {@code leave} is told, on every tick, of each router that is failing while another is ready, and {@code back} when a suspected one is ready again. */
     RouterWatch(Loop loop, Dialer dialer, int count, IntConsumer leave, Runnable back) {
         this.loop = loop;
         this.dialer = dialer;
@@ -53,8 +56,9 @@ final class RouterWatch {
         }
         for (int router = 0; router < routers.length; router++) {
             Watched watched = routers[router];
+            watched.unheardTicks++;
             watched.unreadyTicks = watched.ready || !anyReady ? 0 : watched.unreadyTicks + 1;
-            if (anyReady && !fit(router)) {
+            if (anyReady && failing(router)) {
                 leave.accept(router);
             }
         }
@@ -67,8 +71,18 @@ final class RouterWatch {
 
     /** A connection to it has just failed. It is unfit until a probe says otherwise. */
     void suspect(int router) {
-        routers[router].ready = false;
         routers[router].suspected = true;
+    }
+
+    /** Something has come on one of its lines. */
+    void heard(int router) {
+        routers[router].unheardTicks = 0;
+    }
+
+    /** Whether it has stayed unready, or neither answers probes nor sends anything on its lines. */
+    boolean failing(int router) {
+        Watched watched = routers[router];
+        return watched.unreadyTicks >= UNREADY_TICKS || (!answers(router) && watched.unheardTicks >= patienceTicks);
     }
 
     boolean ready(int router) {
@@ -143,6 +157,7 @@ final class RouterWatch {
         boolean down;
         boolean suspected;
         int silentTicks;
+        int unheardTicks = SLOW_TICKS;
         int unreadyTicks;
     }
 }

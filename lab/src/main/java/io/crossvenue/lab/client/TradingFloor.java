@@ -144,10 +144,10 @@ public final class TradingFloor {
     }
 
     /** Idle traders follow a few at a time, so that their reconnecting delays no order. */
-    private void evacuate(int unfit) {
+    private void evacuate(int failing) {
         int moved = 0;
         for (LoadTrader trader : traders) {
-            moved += trader.leave(unfit, moved < IDLE_MOVES_PER_TICK) ? 1 : 0;
+            moved += trader.leave(failing, moved < IDLE_MOVES_PER_TICK) ? 1 : 0;
         }
     }
 

@@ -15,7 +15,6 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One order, against three routers that say only what each test makes them say. */
 class TradingFloorTest implements Dialer {
@@ -147,7 +146,6 @@ class TradingFloorTest implements Dialer {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/storms-of-moves.md", withExceptions = AssertionError.class)
     void aRouterThatStreamsIsKeptWhileItsProbesAreLateAndLeftOnceItStops() {
         start("iocShare=1");
 
@@ -162,7 +160,6 @@ class TradingFloorTest implements Dialer {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/storms-of-moves.md", withExceptions = AssertionError.class)
     void oneFailedLineMovesOnlyItsOwnTrader() {
         traders = 30;
         start("iocShare=1");
@@ -227,7 +224,6 @@ class TradingFloorTest implements Dialer {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/storm-over-tls-on-two-cores.md", withExceptions = AssertionError.class)
     void aSubmitWaitsInTheClientAtMostOnceForEachRouter() {
         start("iocShare=1");
 
