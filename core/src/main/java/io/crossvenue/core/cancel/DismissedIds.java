@@ -128,8 +128,12 @@ public record DismissedIds(List<Generation> generations) {
                         + " if you still want it, give it a new id");
     }
 
-    void requireNone(OrderKey key) {
-        if (!generations.isEmpty() && has(fingerprint(key))) {
+    public boolean has(OrderKey key) {
+        return !generations.isEmpty() && has(fingerprint(key));
+    }
+
+    public void requireNone(OrderKey key) {
+        if (has(key)) {
             throw refusal();
         }
     }

@@ -50,6 +50,11 @@ final class Admission {
     }
 
     void submit(OrderKey key, Terms terms, String by) {
+        proposals
+                .ledger()
+                .cancels()
+                .dismissed()
+                .requireNone(key); // Its copies do not queue, so they must cost no plan.
         List<Book> books = booksOf(key.contract(), terms);
         rate(key, by);
         if (proposals.ledger().orders().openCount() >= OPEN_ORDERS_MAX) {

@@ -127,14 +127,7 @@ class FloodTest {
     @Test
     void aDismissalOutlastsFastClocksAndEndsWithTheRetention() {
         routers = Routers.keepingOrdersFor(1, 200_000);
-        Map<String, Terms> repeated = Map.of("doubted", buy(1));
-        behindAFlood(Map.of());
-        routers.runFor(60_000);
-        behindAFlood(repeated);
-        routers.runFor(5_000);
-        behindAFlood(repeated);
-        routers.runFor(200);
-        assertThat(behindAFlood(repeated)).containsOnly(entry("doubted", RefusalCode.DISMISSED));
+        dismiss("doubted");
 
         routers.nodes.forEach(node -> node.host.skewClock(3_600_000));
         routers.runFor(20_000);
@@ -147,6 +140,33 @@ class FloodTest {
         routers.runFor(60_000);
         assertThat(routers.ask(front -> front.submit(key("doubted"), buy(1))).changed())
                 .isTrue();
+    }
+
+    @Test
+    void copiesOfADismissedOrderAreNoFloodAndUseUpNoRate() {
+        dismiss("doubted");
+        routers.runFor(10_000);
+
+        List<CompletableFuture<?>> copies = new ArrayList<>();
+        Front.Accepted behindThem = routers.result(routers.leader().send(front -> {
+            IntStream.range(0, 12_000).forEach(copy -> copies.add(front.submit(key("doubted"), buy(1)).copy()));
+            return front.submit(key("new"), buy(1));
+        }));
+
+        assertThat(behindThem.changed()).isTrue();
+        assertThat(copies.stream().map(copy -> routers.refused(copy).code()).distinct())
+                .containsOnly(RefusalCode.DISMISSED);
+    }
+
+    private void dismiss(String id) {
+        Map<String, Terms> repeated = Map.of(id, buy(1));
+        behindAFlood(Map.of());
+        routers.runFor(60_000);
+        behindAFlood(repeated);
+        routers.runFor(5_000);
+        behindAFlood(repeated);
+        routers.runFor(200);
+        assertThat(behindAFlood(repeated)).containsOnly(entry(id, RefusalCode.DISMISSED));
     }
 
     /** One front is sent 700 orders a second for 4 s, while each commit takes over 300 ms. */

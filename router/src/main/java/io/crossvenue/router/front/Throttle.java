@@ -116,10 +116,15 @@ final class Throttle {
         }
     }
 
-    /** A submit has ended without making an order. A repeat or a refusal can pass the queue, so only a slow one shows the delay. */
+    /**
+     * A submit has ended without making an order. A repeat or a refusal can pass the queue, so only a slow one shows the delay.
+     * A quick one widens the window, or repeats would keep it full, and new orders out, for as long as they came.
+     */
     void madeNoOrder(long tookNs, int unanswered, long nowNs) {
         if (tookNs >= JamDetector.SLOW_NS) {
             taken(tookNs, unanswered, nowNs);
+        } else if (unanswered >= window / 2) {
+            window += STEPS_MAX * STEP;
         }
     }
 

@@ -123,6 +123,34 @@ class ThrottleTest {
         assertThat(longestMillis).isLessThan(2_000);
     }
 
+    /** The leader answers each repeat in 50 ms, and has time for all new orders. */
+    @Test
+    void repeatsOfSettledOrdersDoNotKeepNewOnesOutOnceTheFloodHasPassed() {
+        throttle.taken(Time.MILLIS, 0, 0);
+        throttle.shed(0, 0);
+        long tookNs = 50 * Time.MILLIS;
+        long lastRefusalMillis = 0;
+        for (long millis = 0; millis < 30_000; millis += 50) {
+            long nowNs = millis * Time.MILLIS;
+            int repeats = 0;
+            for (int repeat = 0; repeat < 600; repeat++) {
+                repeats += throttle.admits("flooder" + repeat, repeats, nowNs) ? 1 : 0;
+            }
+            for (int order = 0; order < 2; order++) {
+                if (throttle.admits("ann", repeats, nowNs)) {
+                    throttle.taken(tookNs, repeats, nowNs);
+                } else {
+                    lastRefusalMillis = millis;
+                }
+            }
+            while (repeats > 0) {
+                throttle.madeNoOrder(tookNs, --repeats, nowNs);
+            }
+        }
+
+        assertThat(lastRefusalMillis).isLessThan(3_000);
+    }
+
     @Test
     void slowAnswersToADesksUsualOrdersAreNoFlood() {
         for (long millis = 0; millis < 10_000; millis += 5) {

@@ -102,12 +102,14 @@ final class LeaderService {
                         && committed.desk().trader(caller.by()) == null);
     }
 
-    /** Only new orders queue. A repeat of one that is in memory adds no work, and is never shed. */
+    /** Only new orders queue. A repeat of one that is in memory or dismissed adds no work, and is never shed. */
     private void admit(Caller caller) {
         if (caller.envelope().call() instanceof Call.Submit submit
                 && term.leader.ahead().orders().byKey(submit.key()) == null) {
             if (history.reopening().closed()) {
                 history.reopening().await(caller, () -> take(caller));
+            } else if (term.leader.ahead().cancels().dismissed().has(submit.key())) {
+                serve(caller);
             } else {
                 queue.offer(caller.by(), submit.key().contract(), caller);
             }
