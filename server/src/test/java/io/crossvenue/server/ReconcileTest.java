@@ -8,6 +8,10 @@ import static org.junit.jupiter.params.provider.Arguments.arguments;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -221,6 +225,58 @@ class ReconcileTest {
     @Test
     void theSpanEndsByTheRoutersClock() throws IOException {
         assertThat(reconcile(RECORD, "--partial").out()).contains("4 agree, 0 differ");
+    }
+
+    @Test
+    void aFillThatIsDatedInTheFutureDiffersUnlessItMayBeOnItsWay() throws IOException {
+        String fill = "%d000000,,M-1,e9,-DRY,sell,0.30,5,0.10\n";
+        long now = Instant.parse("2030-02-02T00:00:00Z").getEpochSecond();
+
+        assertThat(reconcileSheet(SHEET + fill.formatted(now + 3_600)).exit()).isOne();
+        assertThat(reconcileSheet(SHEET + fill.formatted(now + 2)).exit()).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"510, 0", "10, 1"})
+    void aRecordThatIsSortedNewestFirstReadsTheSame(int held, int exit) throws IOException {
+        router.positions = "{'contract':'RAIN','size':%d,'byVenue':{'alder':%d}}".formatted(held, held);
+        router.export = EXPORT + """
+                2030-01-31T00:00:13Z,2030-01-31T00:00:04Z,price,e2,0.69,-8,-0.21,K-1,alder,'-DRY,yes,buy,no
+                2030-01-31T00:00:13Z,2030-01-31T00:00:04Z,price,e2,0.68,8,0.21,K-1,alder,'-DRY,yes,buy,no
+                """;
+        List<String> rows = new ArrayList<>((SHEET + """
+                1896048004000000,correct,K-1,e2,-DRY,sell,0.32,8,0.21
+                1896048005000000,position,,,RAIN,,,10,
+                1896048006000000,position,,,RAIN,,,510,
+                """).lines().toList());
+        assertThat(reconcileSheet(String.join("\n", rows)).exit()).isEqualTo(exit);
+
+        Collections.reverse(rows.subList(1, rows.size()));
+        CommandRun reversed = reconcileSheet(String.join("\n", rows));
+
+        assertThat(reversed.out()).contains("0 differ");
+        assertThat(reversed.exit()).isEqualTo(exit);
+    }
+
+    @Test
+    void twoPositionsOfOneSymbolNeedTimesThatTellWhichIsLater() throws IOException {
+        CommandRun run = reconcileSheet(SHEET + ",position,,,RAIN,,,510,\n,position,,,RAIN,,,0,");
+
+        assertThat(run.exit()).isEqualTo(2);
+        assertThat(run.toString()).contains("two positions in RAIN");
+    }
+
+    @Test
+    void aRowsPriceShowsTheDecimalMarkOfItsFee() throws IOException {
+        router.export = EXPORT.replace("0.21", "1.428");
+
+        assertThat(reconcileSheet(SHEET.replace("0.21", "1.428").replace(',', ';'))
+                        .exit())
+                .isZero();
+    }
+
+    private CommandRun reconcileSheet(String sheet) throws IOException {
+        return router.reconcile("--partial", Files.writeString(folder.resolve("alder.csv"), sheet));
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.crossvenue.client.admin;
 import io.crossvenue.api.json.Words;
 import io.crossvenue.client.admin.RecordedFill.Kind;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,14 +22,21 @@ record FillPair(List<RecordedFill> atDesk, List<RecordedFill> atVenue, String ve
     /** Both sides give the venue's time. Further apart than this, a record is in another time zone or of another day. */
     static final long APART_MICROS_MAX = Duration.ofMinutes(10).toNanos() / 1_000;
 
+    /** The desk's lines already are, and a record may be sorted in any way. */
+    private static final Comparator<RecordedFill> OLDEST_FIRST = Comparator.<RecordedFill>comparingLong(
+                    line -> line.byVenue() ? line.atMicros() : 0)
+            .thenComparing(line -> line.byVenue() && line.isCorrection());
+
     /** The lines must include all of those of their children. */
     static List<FillPair> all(List<RecordedFill> lines) {
         Map<List<String>, String> trades = new HashMap<>();
         lines.stream()
                 .filter(line -> line.kind() == Kind.ORDER)
                 .forEach(order -> trades.putIfAbsent(order.child(), order.trade()));
-        return ByHandTotals.replacing(
-                        lines.stream().filter(line -> line.kind() != Kind.ORDER).toList())
+        return ByHandTotals.replacing(lines.stream()
+                        .filter(line -> line.kind() != Kind.ORDER)
+                        .sorted(OLDEST_FIRST)
+                        .toList())
                 .collect(Collectors.groupingBy(RecordedFill::identity))
                 .values()
                 .stream()

@@ -99,7 +99,9 @@ final class ReconcileCommand extends OperatorCommand {
                 });
             }
             MissingFills missing = new MissingFills(api, bookTo != null);
-            Reconciliation.Result result = both.judge(inSpan, missing);
+            // No fill that is on its way has so late a date, but one in local time may.
+            long futureMicros = range.to == null ? micros(api.now()) + FillPair.APART_MICROS_MAX : Long.MAX_VALUE;
+            Reconciliation.Result result = both.judge(inSpan.or(micros -> micros > futureMicros), missing);
             ObjectNode report = ApiClient.JSON.valueToTree(result);
             unchecked.forEach(report.put("to", to.toString()).putArray("uncheckedVenues")::add);
             tell(out -> printFills(out, report));

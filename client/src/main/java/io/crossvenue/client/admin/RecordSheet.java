@@ -99,19 +99,22 @@ final class RecordSheet {
 
     private JsonNode event(List<String> cells) {
         ObjectNode event = ApiClient.JSON.createObjectNode().put("event", "fill");
+        boolean decimalPoint = separator == ','
+                || (columns.contains("price")
+                        && cells.get(columns.indexOf("price")).startsWith("0."));
         for (int i = 0; i < cells.size(); i++) {
             String column = columns.get(i);
             if (!column.isEmpty() && !cells.get(i).isEmpty()) {
-                event.put(column, NUMBERS.contains(column) ? number(column, cells.get(i)) : cells.get(i));
+                event.put(column, NUMBERS.contains(column) ? number(column, cells.get(i), decimalPoint) : cells.get(i));
             }
         }
         return event;
     }
 
-    private String number(String column, String cell) {
+    private static String number(String column, String cell, boolean decimalPoint) {
         return PLAIN_NUMBER.matcher(cell).matches()
                 ? cell
-                : SheetNumbers.readSigned(column, cell, separator == ',').toString();
+                : SheetNumbers.readSigned(column, cell, decimalPoint).toString();
     }
 
     private CSVFormat.Builder format() {

@@ -2,6 +2,7 @@ package io.crossvenue.client.admin;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.crossvenue.client.ApiClient;
+import io.crossvenue.core.Refusal;
 import io.crossvenue.core.money.Sizes;
 import java.io.IOException;
 import java.util.Collection;
@@ -11,11 +12,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The positions that venues' records state, to be compared with the desk's. A venue that states any is taken to state all. */
 final class StatedPositions {
-    /** By venue and symbol. The last line about a symbol stands. */
-    private final Map<String, Map<String, Long>> stated = new TreeMap<>();
+    /** By venue and symbol. The latest line about a symbol stands. */
+    private final Map<String, Map<String, Line>> stated = new TreeMap<>();
+
+    /** @param atMicros null if the line has no time */
+    private record Line(long size, @Nullable Long atMicros) {}
 
     /** Sizes are of the contract's YES. A symbol that no contract has is given in its place. */
     record Mismatch(String venue, String contract, String atDesk, String atVenue) {}
@@ -31,8 +36,16 @@ final class StatedPositions {
         }
     }
 
-    void add(String venue, String symbol, long size) {
-        stated.computeIfAbsent(venue, name -> new HashMap<>()).put(symbol, size);
+    /** A record may be sorted in any way, so only their times tell which of two lines is the later. */
+    void add(String venue, String symbol, long size, @Nullable Long atMicros) {
+        stated.computeIfAbsent(venue, name -> new HashMap<>()).merge(symbol, new Line(size, atMicros), (old, next) -> {
+            int order = old.atMicros == null || atMicros == null ? 0 : atMicros.compareTo(old.atMicros);
+            Refusal.require(
+                    order != 0 || old.size == size,
+                    "there are two positions in " + symbol
+                            + ", and no t tells which is the later; remove the earlier one");
+            return order > 0 ? next : old;
+        });
     }
 
     List<Mismatch> compare(ApiClient api) throws IOException, InterruptedException {
@@ -61,10 +74,10 @@ final class StatedPositions {
         Map<String, Map<String, Long>> theirs = new TreeMap<>();
         Stream.concat(held.keySet().stream(), others.stream())
                 .forEach(contract -> theirs.put(contract, new HashMap<>()));
-        stated.forEach((venue, bySymbol) -> bySymbol.forEach((symbol, size) -> {
+        stated.forEach((venue, bySymbol) -> bySymbol.forEach((symbol, line) -> {
             ListedContracts.Listed listed = contracts.find(venue, symbol);
             theirs.computeIfAbsent(listed == null ? "symbol " + symbol : listed.contract(), name -> new HashMap<>())
-                    .put(venue, listed == null ? size : listed.size(size));
+                    .put(venue, listed == null ? line.size : listed.size(line.size));
         }));
         return theirs.entrySet().stream()
                 .flatMap(each -> pairsOf(

@@ -138,10 +138,12 @@ final class VenueRecord {
         // A simulated venue's record begins with a start.
         anyKnown |= kind != null || event.equals("position") || event.equals("start");
         if (event.equals("position")) {
+            String t = line.path("t").asText();
             positions.add(
                     venue,
                     text(line, line.has("symbol") ? "symbol" : "contract"),
-                    Sizes.parse("size", number(line, "size"), -SIZE_MAX, SIZE_MAX));
+                    Sizes.parse("size", number(line, "size"), -SIZE_MAX, SIZE_MAX),
+                    t.matches("\\d{1,18}") ? Long.valueOf(t) : null);
         } else if (kind == null) {
             Refusal.require(
                     !line.has("execId"), "an event with an execId must be fill, correct or bust, not '" + event + "'");
