@@ -106,6 +106,9 @@ public final class DeskCsv {
                 removed.add(venue);
             }
         }
+        if (old != null && old.listings().isEmpty() && !symbols.isEmpty()) {
+            venues.stream().filter(venue -> !row.has(venue)).forEach(venue -> symbols.put(venue, old.name()));
+        }
         boolean whole = old == null || old.listings().isEmpty() || mentioned.size() == venues.size();
         return new ContractEdit(
                         name(row),

@@ -3,10 +3,9 @@ package io.crossvenue.config;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
-import java.util.HashSet;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -20,8 +19,9 @@ final class SheetDamage {
     private static final int DIGITS_SHOWN = 9;
 
     private static final Pattern ROUNDED = Pattern.compile("\\d([.,]\\d+)?[Ee]\\+\\d+|[1-9]\\d{14}0{5,}");
-    private static final Pattern SAVED_DATE =
-            Pattern.compile("\\d\\d?-[A-Z][a-z]{2}(-\\d\\d)?|[A-Z][a-z]{2}-\\d\\d|\\d\\d?([/.])\\d\\d?\\2\\d{4}");
+    private static final Pattern SAVED_DATE = Pattern.compile(
+            "\\d\\d?-[A-Z][a-z]{2}(-\\d\\d)?|[A-Z][a-z]{2}-\\d\\d|\\d\\d?([/.])\\d\\d?\\2(\\d\\d){1,2}|\\d{4}-\\d\\d-\\d\\d");
+    private static final List<String> MONTHS = List.of("jan feb mar apr may jun jul aug sep oct nov dec".split(" "));
 
     private SheetDamage() {}
 
@@ -70,15 +70,25 @@ final class SheetDamage {
                 .anyMatch(saved -> saved.compareTo(now) == 0);
     }
 
-    /** MAY-26 comes back as 26-May, and 2030-05-01 as 5/1/2030. */
+    /** MAY-26 comes back as 26-May, 2030-05-01 as 5/1/30, and 3-1 perhaps with this year. */
     private static boolean sameDate(String original, String cell) {
-        return SAVED_DATE.matcher(cell).matches() && dateParts(original).equals(dateParts(cell));
+        if (!SAVED_DATE.matcher(cell).matches()) {
+            return false;
+        }
+        List<String> was = dateParts(original);
+        List<String> added = new ArrayList<>(dateParts(cell));
+        return was.size() > 1 && was.stream().allMatch(added::remove);
     }
 
-    private static Set<String> dateParts(String text) {
-        return new HashSet<>(List.of(text.toLowerCase(Locale.ROOT)
-                .replaceAll("(?<!\\d)0(?=\\d)", "")
-                .replaceAll("(?<=[a-z]{3})[a-z]+", "")
-                .split("[-/. ]|(?<=[a-z])(?=\\d)|(?<=\\d)(?=[a-z])", -1)));
+    /** In no order, with months as numbers and years without their centuries. */
+    private static List<String> dateParts(String text) {
+        return Stream.of(text.toLowerCase(Locale.ROOT)
+                        .replaceAll("(?<!\\d)(19|20)(?=\\d\\d(?!\\d))", "")
+                        .replaceAll("(?<!\\d)0(?=\\d)", "")
+                        .replaceAll("(?<=[a-z]{3})[a-z]+", "")
+                        .split("[-/. ]|(?<=[a-z])(?=\\d)|(?<=\\d)(?=[a-z])", -1))
+                .map(part -> MONTHS.contains(part) ? Integer.toString(1 + MONTHS.indexOf(part)) : part)
+                .sorted()
+                .toList();
     }
 }

@@ -72,6 +72,14 @@ class DeskCsvEditTest {
     }
 
     @Test
+    void aContractWithNoSymbolsStaysOnTheVenuesThatHaveNoColumn() {
+        Desk everywhere = with(new DeskChange.PutContracts(List.of(rain(""))));
+
+        assertThat(DeskCsv.contracts("name,alder,cedar\nRAIN,WET,".getBytes(UTF_8), VENUES, everywhere))
+                .containsExactly(rain("", WET, new Listing("birch", "RAIN", Outcome.YES)));
+    }
+
+    @Test
     void emptyingSomeVenuesNeverListsAContractOnTheOthers() {
         assertThatThrownBy(() -> contract("name,alder,birch\nRAIN,,"))
                 .hasMessageContaining("line 2: this removes the last symbol");
@@ -153,6 +161,14 @@ class DeskCsvEditTest {
             MAY-26             | 26-May
             SEPT2              | 2-Sep
             2030-05-01         | 5/1/2030
+            DEC-2031           | Dec-31
+            2031-06            | Jun-31
+            3-1                | 1-Mar
+            3-1                | 3/1/2031
+            2031-05-31         | 5/31/31
+            2031-05-31         | 31.05.31
+            31MAY2031          | 31-May-31
+            5/31/31            | 2031-05-31
             """)
     void aSymbolThatASpreadsheetChangedIsRefusedUnlessItIsWrittenAsText(String symbol, String saved) {
         assertThatThrownBy(() -> symbolAfter(symbol, saved))
