@@ -1,5 +1,6 @@
 package io.crossvenue.core.desk;
 
+import io.crossvenue.core.order.Listing;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -13,8 +14,8 @@ public final class PastContracts {
 
     private PastContracts() {}
 
-    /** The last symbol that the contract had on a venue where it now has none. Null unless the history shows that for sure. */
-    public static @Nullable String lastSymbol(Desk desk, String name, String venue) {
+    /** The last listing that the contract had on a venue where it now has none. Null unless the history shows that for sure. */
+    public static @Nullable Listing lastListing(Desk desk, String name, String venue) {
         List<Revision> history = desk.history();
         boolean removalSeen = false;
         for (int i = history.size() - 1; i >= 0; i--) {
@@ -23,10 +24,10 @@ public final class PastContracts {
                     .flatMap(put -> put.contracts().stream())
                     .filter(contract -> contract.name().equals(name))
                     .reduce((earlier, later) -> later);
-            String symbol = named.map(contract -> contract.symbolOn(venue)).orElse(null);
+            Listing listing = named.map(contract -> contract.on(venue)).orElse(null);
             boolean abridged = !edit.tellsAll(DeskChange.PutContracts::new);
-            if (symbol != null || (abridged && removalSeen)) {
-                return desk.past().hasEveryEditAfter(history.get(i).number()) ? symbol : null;
+            if (listing != null || (abridged && removalSeen)) {
+                return desk.past().hasEveryEditAfter(history.get(i).number()) ? listing : null;
             }
             removalSeen |= abridged || named.isPresent();
         }

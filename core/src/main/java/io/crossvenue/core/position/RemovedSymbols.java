@@ -3,6 +3,7 @@ package io.crossvenue.core.position;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.VenueTerms;
+import io.crossvenue.core.order.Listing;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,10 +15,10 @@ public final class RemovedSymbols {
     private final Map<List<String>, Row> rows = new LinkedHashMap<>();
 
     /** It is stored. */
-    public record Row(String contract, String venue, String symbol) {}
+    public record Row(String contract, Listing listing) {}
 
     RemovedSymbols(List<Row> stored) {
-        stored.forEach(row -> rows.put(List.of(row.contract, row.venue), row));
+        stored.forEach(row -> rows.put(List.of(row.contract, row.listing.venue()), row));
     }
 
     List<Row> all() {
@@ -25,9 +26,9 @@ public final class RemovedSymbols {
     }
 
     @Nullable
-    String of(String contract, String venue) {
+    Listing of(String contract, String venue) {
         Row row = rows.get(List.of(contract, venue));
-        return row == null ? null : row.symbol;
+        return row == null ? null : row.listing;
     }
 
     void deskChanged(Desk before, Desk next, Predicate<String> hasTraded) {
@@ -38,11 +39,11 @@ public final class RemovedSymbols {
                 continue;
             }
             for (VenueTerms venue : before.venues()) {
-                String symbol = old.symbolOn(venue.name());
+                Listing listing = old.on(venue.name());
                 if (now == null || now.on(venue.name()) != null) {
                     rows.remove(List.of(name, venue.name()));
-                } else if (symbol != null && hasTraded.test(name)) {
-                    rows.put(List.of(name, venue.name()), new Row(name, venue.name(), symbol));
+                } else if (listing != null && hasTraded.test(name)) {
+                    rows.put(List.of(name, venue.name()), new Row(name, listing));
                 }
             }
         }

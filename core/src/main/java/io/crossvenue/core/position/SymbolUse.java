@@ -5,6 +5,7 @@ import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.PastContracts;
 import io.crossvenue.core.money.Sizes;
+import io.crossvenue.core.order.Listing;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -25,24 +26,34 @@ public record SymbolUse(Positions positions, RemovedSymbols removed, Desk desk, 
                 .findFirst();
     }
 
-    /** Names an unpaid position or a recent fill on the venue that may not be of this symbol. Empty if there is none. */
-    public Optional<String> otherThan(String symbol, String venue) {
-        String last = recordedOn(venue);
-        if (symbol.equals(last) || desk.ends().resolution(contract.name()).on(venue) != null) {
+    /** Names an unpaid position or a recent fill on its venue that may not be of this listing. Empty if there is none. */
+    public Optional<String> otherThan(Listing listing) {
+        String venue = listing.venue();
+        Listing recorded = recordedOn(venue);
+        // A turned listing's venue would report the opposite result, so the one that it has settles nothing.
+        if (listing.equals(recorded)
+                || (desk.ends().resolution(contract.name()).on(venue) != null && !turns(listing))) {
             return Optional.empty();
         }
         positions.requireComplete();
         return traders()
-                .filter(trader -> held(trader, venue, last != null) != 0)
-                .map(trader -> trader + " holds " + Sizes.text(held(trader, venue, last != null)) + " on " + venue)
+                .filter(trader -> held(trader, venue, recorded != null) != 0)
+                .map(trader -> trader + " holds " + Sizes.text(held(trader, venue, recorded != null)) + " on " + venue)
                 .findFirst()
                 .or(() -> filledOn(venue::equals))
-                .filter(use -> last != null || !symbol.equals(PastContracts.lastSymbol(desk, contract.name(), venue)));
+                .filter(use ->
+                        recorded != null || !listing.equals(PastContracts.lastListing(desk, contract.name(), venue)));
     }
 
-    /** The venue's last symbol. Null if it had none, or if a release up to 0.5.0 removed it. */
-    public @Nullable String recordedOn(String venue) {
-        return contract.on(venue) == null ? removed.of(contract.name(), venue) : contract.symbolOn(venue);
+    /** Whether it has its venue's last symbol stand for the other outcome. */
+    public boolean turns(Listing listing) {
+        Listing last = recordedOn(listing.venue());
+        return last != null && last.symbol().equals(listing.symbol()) && last.outcome() != listing.outcome();
+    }
+
+    /** The venue's last listing. Null if it had none, or if a release up to 0.5.0 removed it. */
+    public @Nullable Listing recordedOn(String venue) {
+        return contract.on(venue) == null ? removed.of(contract.name(), venue) : contract.on(venue);
     }
 
     /** Size that was booked by hand on a venue that never had a symbol is waiting for its first, and does not count. */

@@ -206,7 +206,7 @@ final class Books {
     boolean takes(String symbol, String venue) {
         return ledger.positions()
                 .symbolUse(ledger.desk(), ledger.desk().contract(CONTRACT), 0)
-                .otherThan(symbol, venue)
+                .otherThan(new Listing(venue, symbol, Outcome.YES))
                 .isEmpty();
     }
 

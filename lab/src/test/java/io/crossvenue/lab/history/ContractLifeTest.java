@@ -66,6 +66,25 @@ class ContractLifeTest {
         routers.ask(front -> front.checkListings(List.of(SUCCESSOR)));
     }
 
+    @ParameterizedTest
+    @CsvSource({"false", "true"})
+    void aListingIsNotTurnedUnderAPositionOrAFillThatMayBeBusted(boolean resolved) {
+        List<Contract> turned = List.of(new Contract("C0", "", List.of(new Listing("alder", "C0", Outcome.NO))));
+        routers.ask(front -> front.checkListings(turned));
+        routers.trade("bought", 250);
+        if (resolved) {
+            routers.runFor(RETENTION_MILLIS / 2);
+            change(RESOLVE);
+        }
+        assertThat(refusal(front -> front.checkListings(turned))).contains("ann holds 250 on alder", "opposite");
+
+        change(adjust("out", -250));
+        assertThat(refusal(front -> front.checkListings(turned))).contains("may yet be busted");
+
+        routers.runFor(resolved ? RETENTION_MILLIS / 2 : RETENTION_MILLIS);
+        routers.ask(front -> front.checkListings(turned));
+    }
+
     @Test
     void aContractRetiresOnlyWithNoOpenOrderAndNoUnpaidPosition() {
         routers.trade("bought", 250);

@@ -32,6 +32,14 @@ import org.jspecify.annotations.Nullable;
  * A position is kept under its contract's name, so a name must stand for one market for as long as anyone holds it.
  */
 public final class ContractChecks {
+    private static final String OTHER_MARKET =
+            ", which would count against the market that takes this name. List that market under"
+                    + " a name of its own, or first take the positions out with 'admin adjust', and wait until the last fill is retentionDays old";
+    private static final String TURNED =
+            ", which would count as its opposite. Remove that listing now, and take the positions there"
+                    + " out with 'admin adjust'. Once its last fill is retentionDays old, or at once under another contract's name, list it"
+                    + " rightly and book what is really held";
+
     private final LeaderTerm term;
     private final Market market;
     private final ArchiveLookup lookup;
@@ -64,26 +72,14 @@ public final class ContractChecks {
         return useIfRelisted(next).stream()
                 .flatMap(use -> listingsOf(next)
                         .filter(listing -> use.recordedOn(listing.venue()) == null
-                                && use.otherThan(listing.symbol(), listing.venue())
-                                        .isPresent())
+                                && use.otherThan(listing).isPresent())
                         .map(listing -> new Place(next.name(), listing.venue())));
     }
 
-    private void checkListings(List<Contract> proposed, Function<Place, @Nullable String> lastFilled) {
+    private void checkListings(List<Contract> proposed, Function<Place, @Nullable Listing> lastFilled) {
         ContractRules.check(ahead().desk(), new DeskChange.PutContracts(proposed));
         Relisting.check(ahead(), proposed);
-
-        for (Contract contract : proposed) {
-            String name = contract.name();
-            if (market.keeps(name)) {
-                refuseIf(
-                        heldInAnotherMarket(contract, lastFilled)
-                                .map(
-                                        held -> held + " in " + name
-                                                + ", which would count against the market that takes this name."
-                                                + " List that market under a name of its own, or first take the positions out with 'admin adjust', and wait until the last fill is retentionDays old"));
-            }
-        }
+        proposed.forEach(next -> useIfRelisted(next).ifPresent(use -> checkHeld(next, use, lastFilled)));
     }
 
     /** The same for taking a contract out of the desk. */
@@ -114,23 +110,25 @@ public final class ContractChecks {
         }
     }
 
-    /** Names a position that the contract's new symbols may have nothing to do with. */
-    private Optional<String> heldInAnotherMarket(Contract next, Function<Place, @Nullable String> lastFilled) {
-        return useIfRelisted(next)
-                .flatMap(use -> isAnotherMarket(next)
-                        ? unpaid(next.name()).or(() -> use.filledOn(venue -> true))
-                        : listingsOf(next)
-                                .filter(listing -> !listing.symbol()
-                                        .equals(lastFilled.apply(new Place(next.name(), listing.venue()))))
-                                .flatMap(listing -> use.otherThan(listing.symbol(), listing.venue()).stream())
-                                .findFirst());
+    /** Refuses listings that a position in the contract may have nothing to do with. */
+    private void checkHeld(Contract next, SymbolUse use, Function<Place, @Nullable Listing> lastFilled) {
+        String name = next.name();
+        if (next.hasSymbolBeyond(use.contract(), use.desk().venues()) && isAnotherMarket(next)) {
+            refuseIf(unpaid(name)
+                    .or(() -> use.filledOn(venue -> true))
+                    .map(held -> held + " in " + name + OTHER_MARKET));
+        }
+        listingsOf(next)
+                .filter(listing -> !listing.equals(lastFilled.apply(new Place(name, listing.venue()))))
+                .forEach(listing -> refuseIf(use.otherThan(listing)
+                        .map(held -> held + " in " + name + (use.turns(listing) ? TURNED : OTHER_MARKET))));
     }
 
-    /** Empty unless the contract is one of this shard's, and gains a symbol. */
+    /** Empty unless the contract is one of this shard's, and its listings change. */
     private Optional<SymbolUse> useIfRelisted(Contract next) {
         Desk desk = ahead().desk();
         return Optional.ofNullable(desk.contract(next.name()))
-                .filter(old -> market.keeps(old.name()) && next.hasSymbolBeyond(old, desk.venues()))
+                .filter(old -> market.keeps(old.name()) && !next.listings().equals(old.listings()))
                 .map(old -> ahead().positions().symbolUse(desk, old, term.wallMicros() - retentionMillis * 1_000));
     }
 

@@ -2,6 +2,7 @@ package io.crossvenue.router.shard.desk;
 
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.order.Child;
+import io.crossvenue.core.order.Listing;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderFilter;
 import io.crossvenue.router.archive.FinishedOrders;
@@ -41,9 +42,9 @@ final class FilledSymbols {
     }
 
     @Nullable
-    String at(Place place) {
+    Listing at(Place place) {
         Child child = lastFilled.get(place);
-        return child == null ? null : child.intent().listing().symbol();
+        return child == null ? null : child.intent().listing();
     }
 
     private void search(int index, long beforeNumber, Runnable then) {
