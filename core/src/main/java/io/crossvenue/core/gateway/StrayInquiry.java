@@ -99,7 +99,8 @@ public final class StrayInquiry extends SideInquiry {
     private void notFound(VenueReport.NotFound answer) {
         if (poller.finality.cannotArrive(this, answer.asOfMicros())) {
             owner.neverArrived();
-        } else if (!poller.finality.cannotArrive(this, Long.MAX_VALUE) && (answer.fenced() || answer.asOfMicros() >= cancelRefusedMicros)) {
+        } else if (!poller.finality.cannotArrive(this, Long.MAX_VALUE)
+                && (answer.fenced() || answer.asOfMicros() >= cancelRefusedMicros)) {
             owner.notFound();
         }
     }

@@ -1,29 +1,29 @@
 package io.crossvenue.lab.history;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import io.crossvenue.core.order.Child;
-import io.crossvenue.venue.config.Fault;
-import io.crossvenue.venue.config.Faults;
-import io.crossvenue.core.plan.ListingState;
-import io.crossvenue.core.plan.MergedBook;
-import io.crossvenue.core.order.Outcome;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.function.UnaryOperator;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 import io.crossvenue.core.desk.Kill;
+import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Stop;
+import io.crossvenue.core.plan.ListingState;
+import io.crossvenue.core.plan.MergedBook;
+import io.crossvenue.venue.config.Fault;
+import io.crossvenue.venue.config.Faults;
 import io.crossvenue.venue.config.VenueEvent;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** The real adapter on a venue that speaks Kalshi's protocol, while routers fail. */
 class KalshiFaultsTest {
@@ -118,7 +118,9 @@ class KalshiFaultsTest {
         routers.play(new VenueEvent.Close("C0"));
         routers.runFor(5_000);
 
-        assertThat(routers.order("resting").children()).extracting(Child::reason).containsExactly("closed");
+        assertThat(routers.order("resting").children())
+                .extracting(Child::reason)
+                .containsExactly("closed");
     }
 
     @Test
@@ -128,14 +130,16 @@ class KalshiFaultsTest {
         reconnectThrough(answer -> cached.get() ? stillOpen(answer) : answer);
         routers.rest("resting");
 
-        routers.play(new VenueEvent.Cut(0.3));
+        routers.play(new VenueEvent.Cut(1.0));
+        routers.runFor(200);
         routers.play(new VenueEvent.Close("C0"));
         routers.runFor(4_000);
         cached.set(false);
         routers.runFor(30_000);
 
         List<Child> children = routers.order("resting").children();
-        assertSoftly(promise -> promise.assertThat(children).extracting(Child::reason).containsExactly("closed"));
+        assertSoftly(promise ->
+                promise.assertThat(children).extracting(Child::reason).containsExactly("closed"));
     }
 
     @ParameterizedTest
@@ -143,7 +147,8 @@ class KalshiFaultsTest {
     void aPauseOfOneExchangeShardStopsOnlyItsMarkets(int paused) {
         String flags = "\"trading_active\":%s,\"intra_exchange_transfers_active\":%s,\"exchange_index";
         String ofPaused = paused == 0 ? "(?=_statuses|\":0)" : "(?=\":1)";
-        reconnectThrough(answer -> answer.replaceAll(flags.formatted(true, false) + ofPaused, flags.formatted(false, true)));
+        reconnectThrough(
+                answer -> answer.replaceAll(flags.formatted(true, false) + ofPaused, flags.formatted(false, true)));
         routers.offerAt("0.40");
         routers.runFor(100);
 
@@ -172,7 +177,8 @@ class KalshiFaultsTest {
     @ValueSource(booleans = {false, true})
     void aLostChildIsShutOutEvenIfReadsFailAndThenHoldsUpNoExport(boolean readsFail) {
         AtomicBoolean failing = new AtomicBoolean();
-        reconnectThrough(answer -> failing.get() && answer.contains("\"orders\":") ? answer.replace("200 OK", "503 No") : answer);
+        reconnectThrough(answer ->
+                failing.get() && answer.contains("\"orders\":") ? answer.replace("200 OK", "503 No") : answer);
         failing.set(readsFail);
         routers.play(new VenueEvent.SetFaults(Faults.NONE.with(Fault.LOST_ORDER, 1), 1.0));
         routers.ask(front -> front.submit(Routers.key("lost"), Routers.RESTING));

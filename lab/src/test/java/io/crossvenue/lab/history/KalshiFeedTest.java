@@ -102,7 +102,9 @@ class KalshiFeedTest implements FeedSession.Listener {
     void aHaltAndItsEndAreHeardThoughEachReadTakesOverASecond() {
         open();
         play(new VenueEvent.SetSettings(
-                new ObjectMapper().convertValue(Map.of("latencyMs", Map.of("median", 1_200, "p99", 1_200)), SettingsChange.class), null));
+                new ObjectMapper()
+                        .convertValue(Map.of("latencyMs", Map.of("median", 1_200, "p99", 1_200)), SettingsChange.class),
+                null));
 
         play(new VenueEvent.Halt(10.0));
         world.runFor(Duration.ofSeconds(20));
@@ -163,6 +165,6 @@ class KalshiFeedTest implements FeedSession.Listener {
 
     @Override
     public void halted(boolean halted) {
-halts.add(halted);
-}
+        halts.add(halted);
+    }
 }

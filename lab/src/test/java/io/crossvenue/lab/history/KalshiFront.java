@@ -12,11 +12,13 @@ final class KalshiFront {
 
     /** It applies to connections that are made from now on. A body must keep its length. */
     static void rewriteAnswers(Routers routers, UnaryOperator<String> rule) {
-        routers.nodes.forEach(node -> node.faults.dialsWith = handler -> FaultyAdapter.proxy(Connection.Handler.class, (proxy, method, given) -> {
-            if (method.getName().equals("received")) {
-                given[0] = ISO_8859_1.encode(rule.apply(ISO_8859_1.decode((ByteBuffer) given[0]).toString()));
-            }
-            return method.invoke(handler, given);
-        }));
+        routers.nodes.forEach(node -> node.faults.dialsWith = handler ->
+                FaultyAdapter.proxy(Connection.Handler.class, (proxy, method, given) -> {
+                    if (method.getName().equals("received")) {
+                        given[0] = ISO_8859_1.encode(rule.apply(
+                                ISO_8859_1.decode((ByteBuffer) given[0]).toString()));
+                    }
+                    return method.invoke(handler, given);
+                }));
     }
 }

@@ -171,8 +171,10 @@ public final class KalshiFeed implements FeedSession {
     private void heardStatus(JsonNode status) {
         Map<Integer, JsonNode> byExchange = new HashMap<>(Map.of(0, status));
         status.path("exchange_index_statuses")
-                .forEach(each -> byExchange.putIfAbsent(each.path("exchange_index").asInt(), each));
-        boolean anyTrades = byExchange.values().removeIf(each -> each.path("trading_active").asBoolean(true));
+                .forEach(each ->
+                        byExchange.putIfAbsent(each.path("exchange_index").asInt(), each));
+        boolean anyTrades =
+                byExchange.values().removeIf(each -> each.path("trading_active").asBoolean(true));
         Set<Integer> paused = anyTrades ? byExchange.keySet() : Set.of();
         facts.partlyPaused(!paused.isEmpty());
         if (!paused.equals(pausedExchanges)) {

@@ -1,10 +1,9 @@
 package io.crossvenue.venuekalshi.orders;
 
-import io.crossvenue.venuekalshi.markets.FeedFacts;
-import com.fasterxml.jackson.databind.JsonNode;
 import io.crossvenue.core.Time;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.venuekalshi.link.RestPool;
+import io.crossvenue.venuekalshi.markets.FeedFacts;
 import io.crossvenue.venuekalshi.markets.KalshiMarket;
 import java.util.LinkedHashSet;
 import java.util.List;

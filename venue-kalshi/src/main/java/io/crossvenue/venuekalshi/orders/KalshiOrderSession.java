@@ -209,8 +209,7 @@ public final class KalshiOrderSession implements OrderSession {
     private VenueReport refused(VenueOrder child, RestAnswer answer) {
         long now = stream.venueMicros();
         if (!OrderRefusals.isFinal(answer)) {
-            return new VenueReport.Unclear(
-                    child.childId(), now, VenueReport.About.ORDER, trouble(answer));
+            return new VenueReport.Unclear(child.childId(), now, VenueReport.About.ORDER, trouble(answer));
         }
         String reason = OrderRefusals.reason(answer);
         children.ended(children.of(child.childId()));

@@ -59,7 +59,10 @@ final class OrderQueries {
         boolean fenced = groups.shutsOut(child);
         KnownChildren.Known known = madeAt(child, madeMicros);
         // Reads may be failing too, and this session would have heard of its own child by now.
-        if (known.sentHere && known.orderId == null && !children.hasEnded(known) && reads.nowMicros() - madeMicros > 3 * MISSING_MICROS) {
+        if (known.sentHere
+                && known.orderId == null
+                && !children.hasEnded(known)
+                && reads.nowMicros() - madeMicros > 3 * MISSING_MICROS) {
             groups.shutOut(child);
         }
         Consumer<RestAnswer> failed = answer -> unclear(child, OrderRefusals.trouble(answer));
