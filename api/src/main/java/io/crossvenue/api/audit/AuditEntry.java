@@ -39,6 +39,11 @@ public record AuditEntry(
         return new AuditEntry(atMicros, event, desk, keyHash, usedKey, address, otherBytes, otherDetails);
     }
 
+    /** Whether the desk can tell whose the key is or was. */
+    public boolean knowsKey() {
+        return !sender().isEmpty() || desk.revoked(keyHash);
+    }
+
     /** Empty if the request had no valid key. */
     String sender() {
         Trader trader = desk.traderWithKeyHash(keyHash);
@@ -48,7 +53,7 @@ public record AuditEntry(
     void write(JsonOut out, KeyScrubber keys) {
         keys.noteUse(usedKey, desk);
         out.time("time", atMicros).text("event", event).textIfAny("trader", sender());
-        if (desk.traderWithKeyHash(keyHash) != null || desk.revoked(keyHash)) {
+        if (!keyHash.isEmpty() && !keyHash.equals(RESCUE_KEY) && (knowsKey() || desk.revision() == 0)) {
             out.text("keyId", DeskJson.keyId(keyHash));
         }
         details.write(out.text("address", address), text -> keys.scrub(text, desk));

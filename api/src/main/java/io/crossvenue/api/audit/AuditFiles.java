@@ -16,7 +16,9 @@ import java.time.LocalDateTime;
 import java.time.temporal.ChronoUnit;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -25,6 +27,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,9 +46,12 @@ public final class AuditFiles implements AuditTrail, AutoCloseable {
     private static final String STOP_ENDING = "\"event\":\"stop\"}\n";
 
     private final AuditFolder folder;
+    private final Path runMark;
+    private final boolean lastRunMarked;
     private final LongSupplier clockMicros;
     private final KeyScrubber keys = new KeyScrubber();
     private final AuditBacklog backlog = new AuditBacklog();
+    private final Map<Object, AuditEntry> unfinished = new ConcurrentHashMap<>();
     private final AtomicInteger keyless = new AtomicInteger();
     private final AtomicReference<Gap> gap = new AtomicReference<>(Gap.NONE);
     private final ScheduledExecutorService thread =
@@ -69,12 +75,16 @@ public final class AuditFiles implements AuditTrail, AutoCloseable {
         }
     }
 
-    public AuditFiles(Path folder, LongSupplier clockMicros) {
-        this(folder, clockMicros, folder.toFile()::getUsableSpace);
+    /** @param runMark a file on the data's disk, which stays if a run's last lines could not be written */
+    public AuditFiles(Path folder, Path runMark, LongSupplier clockMicros) {
+        this(folder, runMark, clockMicros, folder.toFile()::getUsableSpace);
     }
 
     @SuppressWarnings("FutureReturnValueIgnored")
-    AuditFiles(Path folder, LongSupplier clockMicros, LongSupplier freeBytes) {
+    AuditFiles(Path folder, Path runMark, LongSupplier clockMicros, LongSupplier freeBytes) {
+        this.runMark = runMark;
+        lastRunMarked = Files.exists(runMark);
+        markRun(true);
         this.folder = new AuditFolder(folder, freeBytes, compressor);
         this.clockMicros = clockMicros;
         thread.scheduleWithFixedDelay(() -> write(false), 0, WRITE_EVERY_MILLIS, TimeUnit.MILLISECONDS);
@@ -87,6 +97,20 @@ public final class AuditFiles implements AuditTrail, AutoCloseable {
         }
     }
 
+    @Override
+    public Consumer<AuditEntry> open(AuditEntry entry) {
+        Object record = new Object();
+        unfinished.put(record, entry);
+        return finished -> finish(record, replaced -> finished);
+    }
+
+    private void finish(Object record, UnaryOperator<AuditEntry> last) {
+        unfinished.computeIfPresent(record, (same, entry) -> {
+            add(last.apply(entry));
+            return null;
+        });
+    }
+
     /** Whether its last write failed, or found no room. */
     public boolean failing() {
         return failing;
@@ -94,13 +118,27 @@ public final class AuditFiles implements AuditTrail, AutoCloseable {
 
     @Override
     public void close() {
+        unfinished.keySet().forEach(record -> finish(record, UnaryOperator.identity()));
         thread.execute(() -> write(true));
+        thread.execute(() -> markRun(failing));
         thread.execute(compressor::shutdown);
         thread.shutdown();
         try {
             thread.awaitTermination(2, TimeUnit.SECONDS);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
+        }
+    }
+
+    private void markRun(boolean unfinishedRun) {
+        try {
+            if (unfinishedRun) {
+                Files.write(runMark, new byte[0]);
+            } else {
+                Files.deleteIfExists(runMark);
+            }
+        } catch (IOException e) {
+            LOG.warn("Cannot change {}: {}", runMark, e.toString());
         }
     }
 
@@ -149,12 +187,13 @@ public final class AuditFiles implements AuditTrail, AutoCloseable {
     private Buffer lines(List<AuditEntry> entries, Gap dropped, boolean last) throws IOException {
         Buffer lines = Buffer.buffer();
         if (!started) {
-            if (!lastRunStopped()) {
+            if (lastRunMarked || !lastRunStopped()) {
                 note(
                         lines,
                         "gap",
                         out -> out.text(
-                                "why", "the last run did not stop cleanly, so its last requests may be missing"));
+                                "why",
+                                "the last run did not stop cleanly, or could not write, so its last requests may be missing"));
             }
             note(lines, "start", out -> {});
         }

@@ -3,6 +3,7 @@ package io.crossvenue.api.audit;
 import io.crossvenue.config.Keys;
 import io.crossvenue.core.desk.Desk;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 
@@ -14,7 +15,12 @@ final class KeyScrubber {
     private static final String HIDDEN = "[a key]";
     private static final Pattern ISSUED_KEY = Pattern.compile("cv_[0-9a-f]{16,}");
     /** An operator may try to set a key with either, and no desk knows that key yet. */
-    private static final Pattern KEY_FIELD = Pattern.compile("(\"key(?:Hash)?\"\\s*:\\s*\")(?:\\\\.|[^\"\\\\])++");
+    private static final Pattern KEY_FIELD =
+            Pattern.compile("(\"key(?:Hash)?\"\\s*:\\s*\")(?:\\\\[^\1]|[^\"\\\\\1])++");
+
+    /** A URL and JSON spell the spaces between words so. In a URL a plus may be one too. */
+    private static final List<Pattern> SPELT_SPACES = List.of(
+            Pattern.compile("(?i:%0[9ad]|%20|\\\\u00(?:0[9ad]|20))|\\\\[nrt]"), Pattern.compile("(?i)%0[9ad]|%20|\\+"));
 
     private static final int USED_MAX = 100_000;
 
@@ -35,7 +41,13 @@ final class KeyScrubber {
 
     String scrub(String text, Desk desk) {
         // Whole words go first, since a key that nobody has used may begin like one that somebody has.
-        String scrubbed = KeyWords.replaceIn(text, desk, HIDDEN);
+        // A body in UTF-16 has zeros between its characters.
+        String scrubbed = KeyWords.replaceIn(text.replace("\0", ""), desk, HIDDEN);
+        for (Pattern spaces : SPELT_SPACES) {
+            String spaced = spaces.matcher(scrubbed).replaceAll(" ");
+            String hidden = spaced.equals(scrubbed) ? spaced : KeyWords.replaceIn(spaced, desk, HIDDEN);
+            scrubbed = hidden.equals(spaced) ? scrubbed : hidden;
+        }
         scrubbed = used.replaceIn(scrubbed, HIDDEN);
         scrubbed = scrubbed.contains("\"key") ? KEY_FIELD.matcher(scrubbed).replaceAll("$1" + HIDDEN) : scrubbed;
         return scrubbed.contains("cv_") ? ISSUED_KEY.matcher(scrubbed).replaceAll(HIDDEN) : scrubbed;

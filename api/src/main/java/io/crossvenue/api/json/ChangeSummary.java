@@ -3,6 +3,7 @@ package io.crossvenue.api.json;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.DeskChanges;
+import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.desk.Payout;
 import io.crossvenue.core.desk.Retired;
 import io.crossvenue.core.desk.Revision;
@@ -48,6 +49,12 @@ public final class ChangeSummary {
                     put.traders(),
                     trader -> trader.name()
                             + (trader.seesAll() ? " (" + Words.of(trader.role()) + ")" : "")
+                            + trader.keyHashes().stream()
+                                    .map(hash -> " with key " + DeskJson.keyId(hash))
+                                    .collect(Collectors.joining())
+                            + (trader.limits().equals(Limits.UNSET)
+                                    ? ""
+                                    : " and limits " + plain(trader.limits(), DeskJson::limits))
                             + (trader.payForSpeed() == 0
                                     ? ""
                                     : " paying " + Dollars.priceText(trader.payForSpeed()) + " for speed"));

@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -193,8 +194,22 @@ class AuditFilesTest {
         assertThat(home.resolve("audit")).isEmptyDirectory();
     }
 
+    @Test
+    void aRunThatCouldWriteNothingLeavesAGapThoughItStoppedCleanly() throws Exception {
+        open(Long.MAX_VALUE).close();
+        open(Long.MAX_VALUE).close();
+        try (AuditFiles full = open(0)) {
+            full.add(entry("any key", 1, "lost"));
+        }
+        open(Long.MAX_VALUE).close();
+
+        try (Stream<Path> files = Files.list(home.resolve("audit"))) {
+            assertThat(Files.readString(files.findAny().orElseThrow())).containsOnlyOnce("gap");
+        }
+    }
+
     private AuditFiles open(long freeBytes) {
-        return new AuditFiles(home.resolve("audit"), clock::get, () -> freeBytes);
+        return new AuditFiles(home.resolve("audit"), home.resolve("audit.open"), clock::get, () -> freeBytes);
     }
 
     private AuditEntry entry(String key, int bytes, String terms) {

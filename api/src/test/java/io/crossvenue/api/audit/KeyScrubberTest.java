@@ -73,6 +73,21 @@ class KeyScrubberTest {
     }
 
     @Test
+    void anUnusedKeyIsHiddenBesideASpaceHoweverThatIsSpeltAndInUtf16() {
+        for (String space : List.of("%0D", "%0a", "%09", "%20", "+", "\\n", "\\r", "\\t", "\\u000A")) {
+            assertThat(keys.scrub("made with" + space + SHORT + space, DESK)).isEqualTo("made with [a key] ");
+        }
+        assertThat(keys.scrub(String.join("\0", SHORT.split("")), DESK)).isEqualTo("[a key]");
+    }
+
+    @Test
+    void aFixFieldThatLooksLikeJsonHidesNoOtherField() {
+        for (String account : List.of("\"key\":\"", "\"key\":\"\\")) {
+            assertThat(keys.scrub("1=" + account + "\00138=77\001", DESK)).endsWith("\00138=77\001");
+        }
+    }
+
+    @Test
     void aFullBatchOfIdsWithManySeparatorsIsKeptWhole() {
         String batch =
                 "{\"orderId\":\"NWWY00BFUGP4Z2PM8XOS4GG\",\"amendId\":\"desk1/quoter:C0:yes:bid:2027-01-09T13:20:54.123Z:7\",\"size\":5},"

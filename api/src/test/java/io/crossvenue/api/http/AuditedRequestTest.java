@@ -115,7 +115,7 @@ class AuditedRequestTest {
     }
 
     private String trailOf(Runnable calls) throws IOException {
-        try (AuditFiles files = new AuditFiles(folder, () -> 0)) {
+        try (AuditFiles files = new AuditFiles(folder, folder.resolve("open"), () -> 0)) {
             server.trail = files;
             calls.run();
             server.get("/v1/me", OPERATOR); // Its thread has then recorded the last of them.

@@ -107,7 +107,8 @@ public final class RouterProcess implements AutoCloseable {
 
         Connections connections =
                 Connections.ofThisProcess(config.membership(id).shards());
-        AuditFiles audit = new AuditFiles(settings.dataDir().resolve("audit"), router::clockMicros);
+        AuditFiles audit = new AuditFiles(
+                settings.dataDir().resolve("audit"), settings.dataDir().resolve("audit.open"), router::clockMicros);
         stops.push(audit::close);
         metrics.gauge("audit.failing", "1 while the audit trail cannot be written", () -> audit.failing() ? 1 : 0);
         HttpApi http = new HttpApi(
