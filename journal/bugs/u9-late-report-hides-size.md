@@ -10,8 +10,10 @@
 
 Other firms' cancels make such falls all the time. So the count is not a claim, and costs no query until an order wants that size.
 
+**A late acknowledgement too.** A model-run tester of routing showed that the size stayed hidden then. No fall was counted for a child that had gone unacknowledged for a second. Counting it passed the unit test, but 5 of 6 buys on real processes still paid more: a child whose venue has been silent for a second cannot step aside, and so hid all that was behind it. A taker now passes such a child if its level has fallen by its size, on a venue with a rule against self-trades.
+
 **Cost.** A share that wants such size waits a round trip, though the fall was most often a cancel.
 
-**What stays.** A fill leaves no trace if another firm adds as much in the same update. A model-run tester of routing also showed that size stays hidden if the acknowledgement is over a second late too. `OwnBook.levelFell` counts no fall for such a child, and `SharedLevelTest` has a marked test.
+**What stays.** A fill leaves no trace if another firm adds as much in the same update. On a venue with no rule against self-trades, no taker may pass an unanswered child.
 
-**Test.** `SharedLevelTest.colleaguesWhoseFillsAreReportedLateHideNothing`.
+**Test.** `SharedLevelTest.colleaguesWhoseFillsAreReportedLateHideNothing`, and the two after it.

@@ -171,7 +171,7 @@ public final class OwnBook {
     /** The batch that is being read takes so much off the level. Call it after {@link #queueShowed}. */
     public void levelFell(VenueBooks feed, Side maker, int price, long fall) {
         OwnLevel level = restingAt(maker, price);
-        Own first = level == null ? null : firstAtVenue(level);
+        Own first = level == null ? null : level.firstWithSize();
         if (level == null || first == null) {
             return;
         }
@@ -194,6 +194,13 @@ public final class OwnBook {
                     ? UnreportedFills.NONE
                     : level.unreported.minus(newlyFilled);
         }
+    }
+
+    /** Whether its level has fallen by enough, with no report to explain that, for all of the child to have filled. */
+    public boolean mayHaveFilled(Own resting) {
+        OwnLevel level = restingAt(resting.side(), resting.price());
+        return level != null
+                && level.shortfallReaching(resting, level.unreported.size()) >= Math.max(1, level.sizeOf(resting));
     }
 
     private @Nullable Own firstAtVenue(OwnLevel level) {
@@ -526,8 +533,10 @@ public final class OwnBook {
     /** The same as {@link #freeSize}, with all the size that is in doubt.*/
     public long freeSizeAtMost(Side taker, int price, long displayed) {
         OwnLevel level = restingAt(taker.opposite(), price);
-        long others = lessOwn(taker, price, displayed)
-                + (level == null ? 0 : Math.min(level.total(), level.unreported.size()));
+        long others = lessOwn(taker, price, displayed);
+        if (level != null) {
+            others = Math.min(displayed, others + level.unreported.size());
+        }
         return claims == null ? Math.max(0, others) : Math.min(displayed, claims.unclaimedAtMost(taker, price, others));
     }
 

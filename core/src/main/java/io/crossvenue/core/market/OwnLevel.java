@@ -88,6 +88,17 @@ public final class OwnLevel {
         return sizes.keySet().iterator().next();
     }
 
+    /** The same, leaving out those that their venue does not have. */
+    @Nullable
+    Own firstWithSize() {
+        for (Map.Entry<Own, Long> each : sizes.entrySet()) {
+            if (each.getValue() > 0) {
+                return each.getKey();
+            }
+        }
+        return null;
+    }
+
     /** How much of a shortfall is left for this child, since a venue fills the oldest first. */
     long shortfallReaching(Own child, long shortfall) {
         long left = shortfall;

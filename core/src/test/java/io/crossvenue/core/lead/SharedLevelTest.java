@@ -22,7 +22,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The feed can be ahead of a child's reports or behind them. No size is subtracted twice. */
 class SharedLevelTest {
@@ -622,9 +621,6 @@ class SharedLevelTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A fall is not counted while the child is unacknowledged",
-            withExceptions = AssertionError.class)
     void norDoesOneWhoseAcknowledgementIsLateToo() {
         shard.b.asks(5_800, 1_000);
         shard.submit(on("A", terms(Side.SELL, 100, 5_000, TimeInForce.GTC)));
@@ -649,6 +645,28 @@ class SharedLevelTest {
         shard.waitMillis(300);
 
         assertThat(shard.b.orders).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"400, 300", "400, 1000", "1200, 300"})
+    void norDoesOneOfWhichItsVenueHasYetToSayAnything(int fillsAfterMillis, int buyAfterMillis) {
+        shard.b.asks(5_800, 1_000);
+        shard.waitMillis(2_000);
+        shard.submit(on("A", terms(Side.SELL, 100, 5_000, TimeInForce.GTC)));
+        show(400);
+        shard.waitMillis(fillsAfterMillis);
+        show(300);
+        shard.waitMillis(buyAfterMillis);
+        shard.a.feedCatchesUp();
+
+        long buy = shard.submit(terms(Side.BUY, 300, 6_500, TimeInForce.IOC));
+        for (int waited = 0; waited < 2_500; waited += 50) {
+            shard.waitMillis(50);
+            shard.a.feedCatchesUp();
+        }
+
+        assertThat(pricesOf(buy)).containsOnly(5_000);
+        assertThat(shard.order(buy).reserved()).isEqualTo(300_00);
     }
 
     @Test

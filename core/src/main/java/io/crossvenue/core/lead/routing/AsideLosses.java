@@ -60,7 +60,7 @@ final class AsideLosses {
         int returning = 0;
         for (Own child : level.children()) {
             boolean stuck = isStuck(book, child);
-            if (stuck && neverArrived(book, child)) {
+            if (stuck && seemsAbsent(book, child)) {
                 continue;
             }
             arrived++;
@@ -98,14 +98,19 @@ final class AsideLosses {
         return Gateway.STUCK_NS + slowRoundTripNs(book);
     }
 
-    /** The book or the venue shows that it is not there, so a taker may pass. Should it still arrive, the venue lets neither trade with the other. */
-    boolean neverArrived(Book book, Own child) {
+    /**
+     * Its venue does not answer, and it seems to have filled or never to have arrived, so a taker may pass. Should it be
+     * there after all, the venue lets neither trade with the other.
+     */
+    boolean seemsAbsent(Book book, Own child) {
         Gateway gateway = liquidity.gateway(book);
         Child unanswered = isStuck(book, child) ? proposals.order(child.order()).child(child.id()) : null;
-        return unanswered != null
-                && unanswered.state() == ChildState.PENDING
-                && (gateway.absent(child.id()) || shownBesideColleagues(book, child) < unanswered.atRisk())
-                && gateway.preventsSelfTrades();
+        if (unanswered == null || !gateway.preventsSelfTrades()) {
+            return false;
+        }
+        return liquidity.own(book).mayHaveFilled(child)
+                || (unanswered.state() == ChildState.PENDING
+                        && (gateway.absent(child.id()) || shownBesideColleagues(book, child) < unanswered.atRisk()));
     }
 
     /** What the child's level shows besides the desk's other children there, and what has just left it. */

@@ -218,7 +218,7 @@ public final class Colleagues {
     private Stream<Own> toAsk(Book book, List<OwnLevel> levels) {
         return levels.stream()
                 .flatMap(level -> level.children().stream())
-                .filter(child -> !losses.neverArrived(book, child));
+                .filter(child -> !losses.seemsAbsent(book, child));
     }
 
     /** How long it should take to have so many cancels confirmed. Other shards pass their messages on to cancels that wait. */
