@@ -125,8 +125,6 @@ class ContractCommandsTest {
         CLUSTER.setBook("alder", "C7", "0.79 100", "0.81 100");
         CLUSTER.setBook("birch", "C8", "0.19 100", "0.21 100");
         terminal.await("quote buy C7 10 0.90", "alder");
-        // A leader logs its trust in a listing only every two seconds. A new one would take the two for added together.
-        terminal.ok("admin confirm C7 alder");
         terminal.ok("admin contract C7 --on birch=C8");
 
         terminal.await("admin health", "C7 birch C8");

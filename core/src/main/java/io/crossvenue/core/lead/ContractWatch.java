@@ -18,6 +18,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +47,7 @@ final class ContractWatch {
     private final Liquidity liquidity;
     private final Time time;
     private final Map<String, Time.Alarm> closings = new HashMap<>();
+    private final Set<String> relisted = new TreeSet<>();
     private Map<String, Episode> episodes = Map.of();
 
     /** Null until the start. */
@@ -71,9 +74,30 @@ final class ContractWatch {
     void deskChanged() {
         if (followed != null) {
             Desk desk = proposals.ledger().desk();
-            desk.contractsChangedSince(followed).forEach(this::awaitClosing);
+            for (String name : desk.contractsChangedSince(followed)) {
+                awaitClosing(name);
+                Contract before = followed.contract(name);
+                Contract now = desk.contract(name);
+                if (before != null && now != null && !before.listings().equals(now.listings())) {
+                    relisted.add(name);
+                }
+            }
             followed = desk;
         }
+    }
+
+    /**
+     * Logs which listings were trusted before others joined them, or they would all seem to have come together. Call it
+     * once the change has been proposed, and before the books follow it.
+     */
+    void rememberOlderListings() {
+        for (String contract : relisted) {
+            ListingCheck news = liquidity.crossed.news(contract, false, List.of());
+            if (news != null) {
+                proposals.propose(new ShardCommand.RememberListingChecks(List.of(news)));
+            }
+        }
+        relisted.clear();
     }
 
     private void pass() {

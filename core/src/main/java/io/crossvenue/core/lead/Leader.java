@@ -287,7 +287,9 @@ public final class Leader {
 
     /** For commands that need nothing of the leader's own. Returns whether it changes anything. */
     public boolean propose(Command command) {
-        return proposals.propose(command);
+        boolean changes = proposals.propose(command);
+        contracts.rememberOlderListings();
+        return changes;
     }
 
     /**

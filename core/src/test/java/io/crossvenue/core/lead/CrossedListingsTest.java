@@ -68,6 +68,26 @@ class CrossedListingsTest {
         assertThat(shard.leader.crossedListings()).isEmpty();
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void theOlderOneStaysInUseHoweverSoonTheOtherFollowsIt(boolean quoted, boolean leaderChanges) {
+        save(new Contract("C", "", List.of(ON_A)));
+        shard.market.feed("B").broke();
+        quote(shard.a, 7_900, 8_100);
+        if (quoted) {
+            assertThat(quotedVenues()).containsExactly("A");
+        }
+
+        save(new Contract("C", "", List.of(ON_A, ON_B)));
+        if (leaderChanges) {
+            shard.newLeader();
+        }
+        requote(shard.b, 1_900, 2_100);
+        shard.waitMillis(7_000);
+
+        assertThat(unused()).containsExactly("B");
+    }
+
     @Test
     void twoThatWereAddedTogetherAreBothUnusedUntilOneIsCorrected() {
         quote(shard.a, 7_900, 8_100);
