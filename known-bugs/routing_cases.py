@@ -5,7 +5,6 @@ import sys
 import time
 from decimal import Decimal
 
-from calls import operate
 from client import FINAL
 from market import RECORD_SEC, expect
 from procs import wait_for
@@ -159,27 +158,6 @@ def paying_for_speed_fills_no_less(trial: Trial) -> str:
     return f"it filled {by_venue(trial, order_id)}"
 
 
-def busy_shard_gets_idle_shards_messages(trial: Trial) -> str:
-    """Eight shards share a limit of 10 messages a second, and only one has orders. In the control the limit is 30."""
-    limit = 30 if trial.control else 10
-    trial.venues["alder"].settings(messagesPerSec=limit)
-    staged(
-        comes_true(lambda: operate(trial, "PATCH", "venues/alder", {"messagesPerSec": limit}).status == 200, 20, 0.5),
-        "the limit cannot be set",
-    )
-    time.sleep(5)
-    for _ in range(190):
-        send(trial, terms(trial, size=10, limit="0.30", tif="gtc", venues=["alder"]))
-    began, seconds = time.time(), 100 / limit
-    time.sleep(seconds + RECORD_SEC)
-    events = [line["event"] for line in trial.venues["alder"].lines() if began < line["t"] / 1e6 < began + seconds]
-    figure = (
-        f"in the time of 100 messages, alder got {events.count('order')} children and {events.count('query')} queries"
-    )
-    expect(events.count("order") >= 30, f"orders were waiting, and {figure}")
-    return figure
-
-
 def smaller_sizes_keep_their_places(trial: Trial) -> str:
     """Birch can reduce orders, and takes 40 messages a second. A trader halves 60 bids there in one batch.
 
@@ -248,7 +226,6 @@ FRACTIONS = market(alder={"sizeStep": "0.01"}, birch={})
 CASES: dict[Script, Json] = {
     order_beside_a_close_comes_to_rest: market(alder={}, birch={}),
     paying_for_speed_fills_no_less: market(alder={"sizeStep": "0.01"}, birch=far(100)),
-    busy_shard_gets_idle_shards_messages: market(alder={}, birch={}) | {"cluster": {"routers": 1, "shards": 8}},
     smaller_sizes_keep_their_places: market(alder={}, birch={"messagesPerSec": 40, "reduces": True}),
     close_rests_what_it_can: market(alder={}, birch={}),
     amended_size_can_be_traded: FRACTIONS,

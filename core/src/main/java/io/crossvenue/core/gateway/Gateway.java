@@ -347,6 +347,11 @@ public final class Gateway {
         return poller.scheduler.messagesPerSec();
     }
 
+    /** The same with what the other shards are passing to this one. */
+    public double likelyMessagesPerSec() {
+        return messagesPerSec() + poller.scheduler.borrowedPerSec();
+    }
+
     /** The whole limit, which this shard gets while no other needs its part. */
     public double mostMessagesPerSec() {
         return shards * messagesPerSec();

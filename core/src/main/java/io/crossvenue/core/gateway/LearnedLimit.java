@@ -10,6 +10,12 @@ import org.jspecify.annotations.Nullable;
 final class LearnedLimit {
     private static final double BURST_SEC = 0.85;
 
+    /** A shard keeps one message for itself. However low its rate, it can save this much more to pass on. */
+    private static final double SPARE_SEC = 0.15;
+
+    /** A shard that is short says so more often than this. */
+    private static final long NEED_LAPSES_NS = 150 * Time.MILLIS;
+
     /** The last leader may just have spent the rest. */
     private static final double START_SHARE = 0.5;
 
@@ -23,21 +29,43 @@ final class LearnedLimit {
     private static final double STEP_GROWTH = 1.19;
 
     final double configuredPerSec;
+    final BorrowedRate borrowed;
 
     private final TokenBucket bucket;
     private double perSec;
     private long changedNs;
     private boolean everCut;
     private long cutNs;
+    private long neededUntilNs;
     private long secondStartNs;
     private double sentThisSecond;
     private double sentLastSecond;
 
-    LearnedLimit(double configuredPerSec, long nowNs) {
+    LearnedLimit(double configuredPerSec, int shards, long nowNs) {
         this.configuredPerSec = configuredPerSec;
         perSec = configuredPerSec;
         secondStartNs = nowNs;
-        bucket = new TokenBucket(perSec, BURST_SEC, START_SHARE, nowNs);
+        neededUntilNs = nowNs;
+        bucket = new TokenBucket(perSec, burstSec(), START_SHARE, nowNs);
+        borrowed = new BorrowedRate((shards - 1) * configuredPerSec, nowNs);
+    }
+
+    private double burstSec() {
+        return Math.max(BURST_SEC, 1 / perSec + SPARE_SEC);
+    }
+
+    void ranShort(long nowNs) {
+        borrowed.ranShort(nowNs);
+        someShardRanShort(nowNs);
+    }
+
+    void someShardRanShort(long nowNs) {
+        neededUntilNs = nowNs + NEED_LAPSES_NS;
+    }
+
+    /** Whether something waits for a message, on this shard or another. */
+    boolean needed(long nowNs) {
+        return neededUntilNs - nowNs > 0;
     }
 
     /** Whether a message can be sent while leaving that share of the burst for others. */
@@ -100,6 +128,6 @@ final class LearnedLimit {
     private void change(double wantedPerSec, long nowNs) {
         perSec = Math.min(configuredPerSec, wantedPerSec);
         changedNs = nowNs;
-        bucket.setRate(perSec, BURST_SEC, nowNs);
+        bucket.setRate(perSec, burstSec(), nowNs);
     }
 }

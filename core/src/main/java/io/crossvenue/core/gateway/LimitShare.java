@@ -11,6 +11,10 @@ public final class LimitShare {
     /** As the kept share: the shard may give all that it has. */
     static final double NOTHING_KEPT = -1;
 
+    /** A shard with more than this left asks for nothing, so a desk that is far from its limits sends nothing. */
+    private static final double ASK_BELOW = 0.8;
+
+    private final LearnedLimit limit;
     private final @Nullable TokenBucket bucket;
     private final double keptShare;
     private final boolean pressed;
@@ -21,6 +25,7 @@ public final class LimitShare {
      * @param pressed whether urgent messages are waiting for this limit
      */
     LimitShare(LearnedLimit limit, double keptShare, boolean pressed, long nowNs) {
+        this.limit = limit;
         bucket = limit.bucketAtFullRate(nowNs);
         this.keptShare = keptShare;
         this.pressed = pressed;
@@ -32,14 +37,26 @@ public final class LimitShare {
         return bucket == null ? 1 : bucket.level(nowNs) - (pressed && !bucket.has(keptShare, nowNs) ? 1 : 0);
     }
 
+    /** Whether the shard should ask the others. Under a low limit, most of a burst is still less than one message. */
+    public boolean wantsMore() {
+        return bucket != null && (level() < ASK_BELOW || !bucket.has(Math.max(0, keptShare), nowNs));
+    }
+
     /** Gives up what would leave all shards level, if each did the same. Returns that number of messages. */
     public double give(double askersLevel, int shards) {
-        return bucket == null ? 0 : bucket.withdraw((level() - askersLevel) / shards, keptShare, nowNs);
+        if (bucket == null) {
+            return 0;
+        }
+        if (askersLevel < bucket.levelNeeded(keptShare)) {
+            limit.someShardRanShort(nowNs);
+        }
+        return bucket.withdraw((level() - askersLevel) / shards, keptShare, nowNs);
     }
 
     public void receive(double messages) {
         if (bucket != null) {
             bucket.deposit(messages, nowNs);
+            limit.borrowed.received(messages, nowNs);
         }
     }
 }

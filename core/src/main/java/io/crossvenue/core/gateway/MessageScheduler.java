@@ -165,7 +165,12 @@ final class MessageScheduler {
     }
 
     boolean roomForChild() {
-        return nothingAhead() && unwritten < UNWRITTEN_MAX && messages.has(KEPT_FROM_CHILDREN, time.nowNs());
+        long now = time.nowNs();
+        if (!messages.has(KEPT_FROM_CHILDREN, now)) {
+            messages.ranShort(now);
+            return false;
+        }
+        return nothingAhead() && unwritten < UNWRITTEN_MAX;
     }
 
     /** Of the messages, and of the queries. */
@@ -201,6 +206,10 @@ final class MessageScheduler {
 
     double messagesPerSec() {
         return messages.configuredPerSec;
+    }
+
+    double borrowedPerSec() {
+        return messages.borrowed.perSec(time.nowNs());
     }
 
     /** Whether queries are so plentiful that some may be spent on a hunch. */
@@ -463,7 +472,9 @@ final class MessageScheduler {
     /** Spends a query, if one is left that nothing more urgent could need. */
     boolean takeSpareQuery() {
         // A low limit's burst is a single query, so the share that is kept of it is nothing.
-        return !queriesWait(time.nowNs()) && takeQuery(true, KEPT_FROM_SWEEPS, time.nowNs());
+        return !queriesWait(time.nowNs())
+                && (costs.query() == 0 || !messages.needed(time.nowNs()))
+                && takeQuery(true, KEPT_FROM_SWEEPS, time.nowNs());
     }
 
     private boolean takeQuery(boolean sweep, double messagesKept, long now) {
@@ -504,7 +515,7 @@ final class MessageScheduler {
     }
 
     private LearnedLimit bucket(int perSec, int shards) {
-        return new LearnedLimit(RATE_SHARE * perSec / shards, time.nowNs());
+        return new LearnedLimit(RATE_SHARE * perSec / shards, shards, time.nowNs());
     }
 
     /** It starts empty, since the last leader may just have spent it. */

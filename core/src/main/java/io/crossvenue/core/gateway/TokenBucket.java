@@ -18,7 +18,16 @@ public final class TokenBucket {
     /** Whether a token can be taken while leaving that share of the rest for others. */
     public boolean has(double keptShare, long nowNs) {
         fill(nowNs);
-        return tokens >= 1 + keptShare * (capacity - 1);
+        return tokens >= needed(keptShare);
+    }
+
+    /** The {@link #level} from which {@link #has} is true. */
+    double levelNeeded(double keptShare) {
+        return needed(keptShare) / capacity;
+    }
+
+    private double needed(double keptShare) {
+        return 1 + keptShare * (capacity - 1);
     }
 
     void setRate(double perSec, double burstSec, long nowNs) {
@@ -43,7 +52,7 @@ public final class TokenBucket {
     /** Takes up to that share of the capacity, while {@link #has} stays true for the kept share, unless that is negative. Returns how many it took. */
     double withdraw(double share, double keptShare, long nowNs) {
         fill(nowNs);
-        double kept = keptShare < 0 ? 0 : 1 + keptShare * (capacity - 1);
+        double kept = keptShare < 0 ? 0 : needed(keptShare);
         double taken = Math.max(0, Math.min(share * capacity, tokens - kept));
         tokens -= taken;
         return taken;

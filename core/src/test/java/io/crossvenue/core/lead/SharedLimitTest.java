@@ -2,7 +2,6 @@ package io.crossvenue.core.lead;
 
 import static io.crossvenue.core.lead.TestOrders.terms;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.Fees;
 import io.crossvenue.core.desk.DeskChange;
@@ -17,8 +16,6 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** This is one of four shards, which share the 60 messages a second of A, the cheaper venue. It gets 150 orders at once. */
 class SharedLimitTest {
@@ -28,7 +25,7 @@ class SharedLimitTest {
     private final TestShard shard = new TestShard(venue("A", 60), Outcome.YES);
 
     @ParameterizedTest
-    @ValueSource(ints = {3_000, 400, 200})
+    @ValueSource(ints = {3_000, 400, 200, 60, 20})
     void allWaitForTheCheapVenueWhileTheOtherShardsPassTheirPartsOn(int limitOfB) {
         burst(limitOfB, 0.97 * 45);
 
@@ -46,19 +43,17 @@ class SharedLimitTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A shard counts on only its own part of the dearer venue",
-            withExceptions = MultipleFailuresError.class)
-    void allWaitEvenIfTheDearerVenueIsAsTight() {
-        burst(60, 0.97 * 45);
+    void norIfTheyStopSparingHalfWay() {
+        burst(60, 0.97 * 45, 1_500);
 
-        assertSoftly(promise -> {
-            promise.assertThat(shard.a.orders.size()).isEqualTo(ORDERS);
-            promise.assertThat(shard.b.orders.size()).isZero();
-        });
+        assertThat(shard.a.orders.size() + shard.b.orders.size()).isEqualTo(ORDERS);
     }
 
     private void burst(int limitOfB, double sparedPerSec) {
+        burst(limitOfB, sparedPerSec, Integer.MAX_VALUE);
+    }
+
+    private void burst(int limitOfB, double sparedPerSec, int sparedUntilMillis) {
         shard.change(new DeskChange.PutVenues(List.of(venue("B", limitOfB))));
         shard.standby = new Leader(shard.ledger, shard.market, SHARDS, shard.time, Tactics.STANDARD, shard);
         shard.newLeader();
@@ -70,7 +65,7 @@ class SharedLimitTest {
             for (int i = 0; ms == 500 && i < ORDERS; i++) {
                 shard.submit(terms(Side.BUY, 1, 5_000, TimeInForce.IOC));
             }
-            shard.leader.gateway("A").limitShares().get(0).receive(sparedPerSec / 1_000);
+            shard.leader.gateway("A").limitShares().get(0).receive(ms < sparedUntilMillis ? sparedPerSec / 1_000 : 0);
             a.tick();
             b.tick();
             shard.waitMillis(1);

@@ -22,9 +22,6 @@ public final class LimitSharing {
     private static final long ASK_EVERY_NS = 10 * Time.MILLIS;
     private static final long SESSIONS_EVERY_NS = 250 * Time.MILLIS;
 
-    /** A shard with more than this left asks for nothing, so a desk that is far from its limits sends nothing. */
-    private static final double ASK_BELOW = 0.8;
-
     /** A later answer is dropped, since the venue's bucket may have overflowed while those messages were on their way. */
     private static final long ANSWER_WITHIN_NS = 250 * Time.MILLIS;
 
@@ -101,8 +98,11 @@ public final class LimitSharing {
     private void ask() {
         time.after(ASK_EVERY_NS, this::ask);
         Map<String, Double> levels = new TreeMap<>();
-        eachShare((name, share) -> levels.put(name, share.level()));
-        levels.values().removeIf(level -> level >= ASK_BELOW);
+        eachShare((name, share) -> {
+            if (share.wantsMore()) {
+                levels.put(name, share.level());
+            }
+        });
         if (levels.isEmpty()) {
             return;
         }

@@ -82,6 +82,9 @@ public final class ContractQueue implements Book.Watcher {
     /** An order is being offered size in its turn, so nobody goes before it. */
     private boolean offering;
 
+    /** The last top-up sent a child. Otherwise the next waits until a venue has messages again. */
+    private boolean placing;
+
     private int passes;
     private int movesSinceRound;
     /** What the last reviews to the end took, less the rounds since. */
@@ -296,15 +299,30 @@ public final class ContractQueue implements Book.Watcher {
 
     /** One of several shards can hold only its part of a venue's burst, so it must spend that more often to use the whole rate. */
     private void topUpSoon() {
-        if (context.shards > 1) {
+        if (context.shards > 1 && !free.isEmpty()) {
+            List<Book> spent = outOfMessages();
             topUp.cancel();
-            topUp = context.time.after(ROUND_NS / context.shards, placeFirst::start);
+            topUp = context.time.after(ROUND_NS / context.shards, () -> {
+                if (!spent.isEmpty() && !placing && outOfMessages().containsAll(spent)) {
+                    topUpSoon();
+                } else {
+                    placing = false;
+                    placeFirst.start();
+                }
+            });
         }
+    }
+
+    private List<Book> outOfMessages() {
+        return books().stream()
+                .filter(book -> context.liquidity.gateway(book).outOfMessages())
+                .toList();
     }
 
     private boolean placeMore(Place place) {
         boolean placed = sendsNow(context.decisions.sweeps, place);
-        if (placed) {
+        placing |= placed;
+        if (placed || !outOfMessages().isEmpty()) {
             topUpSoon();
         }
         return placed;

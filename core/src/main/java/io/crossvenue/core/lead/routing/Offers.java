@@ -36,8 +36,8 @@ final class Offers {
 
     /**
      * Whether the book's size counts in the order's split: its venue is ready, or the order has time to wait until it is.
-     * It has not if the older orders that wait there need all of the venue's messages in that time. Only this
-     * shard's own part of those is sure to come.
+     * It has not if the older orders that wait there need all of the venue's messages in that time. It counts on this
+     * shard's own part of those, and on what the other shards are passing on.
      */
     boolean counts(Taker taker, Book book) {
         return (liquidity.ready(book) || worthWaitingFor(taker, book)) && mayTake(taker, book);
@@ -50,7 +50,7 @@ final class Offers {
             return false;
         }
         int ahead = liquidity.queues.ahead(book.venue(), taker.number());
-        boolean sure = gateway.sureToHaveRoom() && ahead < gateway.messagesPerSec() * waitNs / 1e9;
+        boolean sure = gateway.sureToHaveRoom() && ahead < gateway.likelyMessagesPerSec() * waitNs / 1e9;
         return sure || (ahead < gateway.mostMessagesPerSec() * waitNs / 1e9 && othersCanWait(taker, book));
     }
 

@@ -96,7 +96,9 @@
  * market moved away.
  *
  * <p>No more orders wait for a venue than its configured message limit can serve in their time, oldest first. The
- * others take the next best price at once. Beyond the shard's own part of that limit, the messages may never come. An {@code ioc} order that has nothing else to take goes on waiting, however
+ * others take the next best price at once. A shard counts on its own part of that limit and on what the others are
+ * passing to it. Further orders wait only while its own part of the other venues' limits could still serve them.
+ * An {@code ioc} order that has nothing else to take goes on waiting, however
  * long the queue is, and also for size that another order's waiting share may yet give up. Without {@code workForMs},
  * it ends 100 ms before its time is up.
  *
@@ -125,7 +127,8 @@
  * each second by which it is ahead of that rate, the 2 cents for such a child doubles.
  *
  * <p>A taker passes a child that has gone unacknowledged for a second, if its venue does not find it or shows less than
- * its size at its price. Should that child still arrive, the venue's own rule keeps the two from trading. On a venue with no
+ * its size at its price. It also passes a child that has gone unanswered as long, if the level has fallen by its size.
+ * Should that child still arrive, the venue's own rule keeps the two from trading. On a venue with no
  * such rule, the size behind that child stays hidden until an operator settles it.
  *
  * <p>Any number of children step aside, if their venue's message limit lets the cancels through within the taker's
