@@ -149,7 +149,9 @@ class FloodTest {
 
         List<CompletableFuture<?>> copies = new ArrayList<>();
         Front.Accepted behindThem = routers.result(routers.leader().send(front -> {
-            IntStream.range(0, 12_000).forEach(copy -> copies.add(front.submit(key("doubted"), buy(1)).copy()));
+            IntStream.range(0, 12_000)
+                    .forEach(copy ->
+                            copies.add(front.submit(key("doubted"), buy(1)).copy()));
             return front.submit(key("new"), buy(1));
         }));
 

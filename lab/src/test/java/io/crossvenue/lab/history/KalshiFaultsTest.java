@@ -127,7 +127,10 @@ class KalshiFaultsTest {
     @ExpectedToFail(value = "CancelCauses believes a cached read", withExceptions = MultipleFailuresError.class)
     void soDoesOneThatTheFeedMissed() {
         AtomicBoolean cached = new AtomicBoolean(true);
-        reconnectThrough(answer -> cached.get() ? stillOpen(answer) : answer);
+        KalshiFront.rewriteAnswers(
+                routers, answer -> cached.get() ? stillOpen(answer).replace("event_type", "lost_event") : answer);
+        routers.restartVenueWith(Map.of("protocol", "kalshi"));
+        routers.runFor(10_000);
         routers.rest("resting");
 
         routers.play(new VenueEvent.Cut(1.0));
