@@ -48,6 +48,9 @@ final class FaultRecord {
     private final Set<Replica> mustRecover = new HashSet<>();
     private final Set<Replica> couldRecover = new HashSet<>();
     private final Set<SimRouter> wereSlow = new HashSet<>();
+    /** A machine stays here after its router has left it, since what it wrote into the cut link can still arrive. */
+    private final Map<Machine, Set<Machine>> cutFromVenue = new LinkedHashMap<>();
+
     private long changedAt;
     private long lookedAt;
     private boolean switched;
@@ -221,8 +224,10 @@ final class FaultRecord {
     }
 
     private boolean mayHoldUp(Machine venue) {
-        return cluster.routers.stream()
-                .anyMatch(router -> isPaused(router) || !router.machine().linkedTo(venue));
+        Set<Machine> cut = cutFromVenue.computeIfAbsent(venue, first -> new HashSet<>());
+        cluster.routers.forEach(router -> cut.add(router.machine()));
+        cut.removeIf(machine -> machine.linkedTo(venue));
+        return !cut.isEmpty() || cluster.routers.stream().anyMatch(FaultRecord::isPaused);
     }
 
     /** A router that is short of CPU is paused many times over. */

@@ -104,13 +104,24 @@ final class MarketTrouble {
         return held != null || lifting;
     }
 
-    private void insist(DeskChange change, Runnable then) {
+    /** A contract that has retired has no switch, so the operator then gives up. */
+    private void insist(DeskChange.SetKill change, Runnable then) {
+        SimRouter asked = cluster.routers.get(random.nextInt(cluster.routers.size()));
         Channel.callOnce(
-                desk,
-                cluster.routers.get(random.nextInt(cluster.routers.size())),
-                front -> front.change(SimCluster.OPERATOR, change),
-                changed -> then.run(),
-                why -> desk.schedule(RETRY_NS, () -> insist(change, then)));
+                desk, asked, front -> front.change(SimCluster.OPERATOR, change), changed -> then.run(), why -> {
+                    if (hasRetired(change.kill(), asked.running())) {
+                        held = null;
+                    } else {
+                        desk.schedule(RETRY_NS, () -> insist(change, then));
+                    }
+                });
+    }
+
+    private static boolean hasRetired(Kill kill, @Nullable Incarnation router) {
+        return router != null
+                && kill.scope() == Kill.Scope.CONTRACT
+                && router.front.desk().ends().retired(kill.name()) != null
+                && !router.front.desk().kills().contains(kill);
     }
 
     private String anyVenue() {

@@ -14,8 +14,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** Router 0 gets a new machine, and its old one runs for a while. */
 class FaultRecordTest {
@@ -77,9 +75,6 @@ class FaultRecordTest {
 
     /** What the old machine wrote into the cut link reaches the venue when that heals. */
     @Test
-    @ExpectedToFail(
-            value = "FaultRecord.mayHoldUp looks only at each router's present machine",
-            withExceptions = MultipleFailuresError.class)
     void aChildCountsAsHeldUpWhileTheOldMachinesLinkToItsVenueIsCut(@TempDir Path folder) throws IOException {
         watchFor(5_000);
         SimRouter router = cluster.routers.get(0);
@@ -92,6 +87,21 @@ class FaultRecordTest {
         faults.writeTo(folder.resolve("faults"));
         String record = Files.readString(folder.resolve("faults"));
         assertSoftly(promise -> promise.assertThat(record).contains(world.wallMicros() + ",\"event\":\"heldUp\""));
+    }
+
+    @Test
+    void aCutThatBeginsAfterARouterHasLeftItsMachineExcusesNothing(@TempDir Path folder) throws IOException {
+        watchFor(5_000);
+        SimRouter router = cluster.routers.get(0);
+        router.kill();
+        SimRouter old = cluster.replaceMachine(router);
+        watchFor(100);
+
+        cluster.venues.machines().forEach(venue -> world.partition(old.machine(), venue));
+        watchFor(1_000);
+
+        faults.writeTo(folder.resolve("faults"));
+        assertThat(Files.readString(folder.resolve("faults"))).doesNotContain("heldUp");
     }
 
     private void watchFor(int millis) {

@@ -15,8 +15,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** A retired contract has no kill switch. An operator who still owes its lift fails the run as not recovered. */
 class MarketTroubleTest {
@@ -49,9 +47,6 @@ class MarketTroubleTest {
     private final MarketTrouble trouble = new MarketTrouble(desk, cluster, scenario, checker, ALWAYS_TWO);
 
     @Test
-    @ExpectedToFail(
-            value = "MarketTrouble.insist repeats a change that is refused for good",
-            withExceptions = MultipleFailuresError.class)
     void theOperatorGivesUpTheSwitchOfAContractThatHasRetired() {
         world.runFor(Duration.ofSeconds(5));
         retire();
@@ -61,9 +56,6 @@ class MarketTroubleTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "MarketTrouble.insist repeats a change that is refused for good",
-            withExceptions = MultipleFailuresError.class)
     void andOfOneThatRetiresWhileItsSwitchIsOn() {
         world.runFor(Duration.ofSeconds(5));
         throwSwitch();
