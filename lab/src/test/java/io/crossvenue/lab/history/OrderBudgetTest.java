@@ -3,7 +3,10 @@ package io.crossvenue.lab.history;
 import static io.crossvenue.lab.history.Routers.ANN;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossvenue.core.RefusalCode;
+import io.crossvenue.core.cancel.CancelAllBars.RequestName;
 import io.crossvenue.core.cancel.IdBars;
+import io.crossvenue.core.cancel.OrderSelection;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.desk.Role;
@@ -12,7 +15,10 @@ import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.OrderRef;
+import io.crossvenue.core.order.TokenRange;
 import io.crossvenue.router.front.Front;
+import io.crossvenue.router.shard.leader.CancelAllHandler;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -20,6 +26,8 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The routers' heaps have room for some dozens of orders. */
 class OrderBudgetTest {
@@ -57,10 +65,7 @@ class OrderBudgetTest {
 
     @Test
     void barredIdsHaveABoundForTheShardAndEachTraderKeepsAShare() {
-        List<Trader> traders = IntStream.range(0, 10)
-                .mapToObj(n -> new Trader("t" + n, Role.TRADER, List.of(), Limits.UNSET))
-                .toList();
-        routers.ask(front -> front.change("ops", new DeskChange.PutTraders(traders)));
+        List<Trader> traders = addTraders(10);
 
         List<Long> barred = traders.stream()
                 .map(trader -> IntStream.range(0, 1_000)
@@ -75,6 +80,52 @@ class OrderBudgetTest {
         assertThat(bars("t0", "n0")).as("a repeat").isTrue();
         routers.runFor(IdBars.LASTS_MICROS / 1_000 + 1_000);
         assertThat(bars("t0", "later")).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void cancelAllsHaveABoundForTheShardAndEachThatSelectsAnOrderIsCarriedOut(boolean namedAsByFix) {
+        List<Trader> traders = addTraders(20);
+        traders.forEach(trader ->
+                routers.ask(front -> front.submit(new OrderKey(trader.name(), "C0", "o"), Routers.RESTING)));
+        routers.rest("quiet");
+        routers.await(() -> routers.liveAtVenue() == traders.size() + 1);
+        List<CompletableFuture<?>> idle = new ArrayList<>();
+        List<CompletableFuture<?>> meant = new ArrayList<>();
+
+        routers.result(routers.leader().send(front -> {
+            for (Trader trader : traders) {
+                for (int n = 1; n <= 500; n++) {
+                    OrderSelection none = new OrderSelection(trader.name(), "", null, "a" + n, "");
+                    RequestName name =
+                            namedAsByFix ? new RequestName(n, false, RequestName.NONE.sent()) : RequestName.NONE;
+                    idle.add(front.cancelAll(none, name, TokenRange.NONE, front.now()));
+                }
+                meant.add(front.cancelAll(new OrderSelection(trader.name(), "C0", null, "", ""), front.now()));
+            }
+            return front.cancelAll(OrderSelection.allOf("ann"), front.now());
+        }));
+
+        meant.forEach(routers::result);
+        routers.await(() -> routers.liveAtVenue() == 0 && idle.stream().allMatch(CompletableFuture::isDone));
+        assertThat(idle.stream()
+                        .filter(answer -> !answer.isCompletedExceptionally())
+                        .count())
+                .as("under way, or waiting")
+                .isBetween((long) traders.size(), (long) traders.size() * CancelAllHandler.UNDER_WAY_MAX - 1);
+        assertThat(idle.stream()
+                        .filter(CompletableFuture::isCompletedExceptionally)
+                        .map(answer -> routers.refused(answer.copy()).code())
+                        .distinct())
+                .containsOnly(RefusalCode.TOO_MANY);
+    }
+
+    private List<Trader> addTraders(int count) {
+        List<Trader> traders = IntStream.range(0, count)
+                .mapToObj(n -> new Trader("t" + n, Role.TRADER, List.of(), Limits.UNSET))
+                .toList();
+        routers.ask(front -> front.change("ops", new DeskChange.PutTraders(traders)));
+        return traders;
     }
 
     private boolean bars(String trader, String id) {

@@ -30,6 +30,11 @@ record BarBudget(int idsMax) {
         }
     }
 
+    /** Each takes about twice as much as a bar. */
+    int waitingCancelAllsMax() {
+        return idsMax / 2;
+    }
+
     /** A cancel-all is never refused for room, so older ones give way. */
     CancelCommand.FoldCancelAlls folding() {
         return new CancelCommand.FoldCancelAlls(idsMax / 3, 5 * idsMax);

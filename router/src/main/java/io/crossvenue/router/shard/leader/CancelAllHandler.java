@@ -20,25 +20,29 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** A leader's answer to a trader's cancel of many orders. It saves one command, and the ledger's sweep does the rest. */
 public final class CancelAllHandler {
     /** Every decision about an order looks through the sweeps, so a trader's further cancels wait for their turn. */
     public static final int UNDER_WAY_MAX = 32;
 
-    /** Sweeps share one pace, so a trader's narrower cancels leave most of it to its cancel of everything. */
-    private static final int BESIDE_CANCEL_OF_ALL_MAX = 1;
+    /** Once the shard has this many sweeps, each line has one at a time. */
+    private static final int OF_SHARD_UNDER_WAY_MAX = 256;
 
     /** Of a waiting cancel's attempts, the latest are answered. The callers of the others have given up. */
     private static final int ATTEMPTS_KEPT = 4;
 
     /**
-     * A line that is this long grows by only one cancel for each selection that has orders, so those orders bound it. FIX
-     * sessions bound their own cancels.
+     * A line that is this long grows by only one cancel for each selection that has orders, so those orders bound it.
      */
     public static final int WAITING_MAX = 20_000;
 
+    /** While all lines together fill their part of the heap, each is full at this length. */
+    private static final int WAITING_IN_FULL_SHARD_MAX = 8;
+
     private static final long LOOK_NS = 2 * Time.MILLIS;
+    private static final int LINES_PER_LOOK = 64;
 
     /** A look at the shard's room for bars visits every trader, so it is taken only after this many cancels. */
     private static final int SAVES_PER_LOOK = 100;
@@ -51,6 +55,7 @@ public final class CancelAllHandler {
     private final Map<Line, OpenSelections> selections = new HashMap<>();
 
     private long saves;
+    private int waitingCallers;
 
     /** A trader's cancels of all its orders wait apart, so that no number of narrower ones delays or refuses them. */
     private record Line(String trader, boolean ofAll) {}
@@ -99,16 +104,34 @@ public final class CancelAllHandler {
         }
         Map<Request, Waiting> own = waiting.computeIfAbsent(line, first -> new LinkedHashMap<>());
         Request request = new Request(call.orders(), date.source(), date.sequence());
-        if (own.size() >= WAITING_MAX
-                && !own.containsKey(request)
-                && call.name().equals(CancelAllBars.RequestName.NONE)) {
-            merge(line, own, caller, call, date);
-            return;
+        boolean pastShare = own.size() >= WAITING_IN_FULL_SHARD_MAX && shardIsFull();
+        if (!own.containsKey(request)) {
+            if (call.name().equals(CancelAllBars.RequestName.NONE) && (pastShare || own.size() >= WAITING_MAX)) {
+                merge(line, own, caller, call, date);
+                return;
+            } else if (pastShare) {
+                // Only FIX names its cancels, and its port repeats each until it is saved.
+                throw new Refusal(RefusalCode.TOO_MANY, alreadyWait(own));
+            }
         }
         Deque<Caller> callers =
                 own.computeIfAbsent(request, first -> new Waiting(call, date, new ArrayDeque<>(1))).callers;
-        if (callers.size() == ATTEMPTS_KEPT) {
-            callers.remove();
+        add(caller, callers, ATTEMPTS_KEPT);
+    }
+
+    private static String alreadyWait(Map<Request, Waiting> own) {
+        return own.size() + " of your cancel-alls already wait for their turn";
+    }
+
+    private boolean shardIsFull() {
+        return waitingCallers >= BarBudget.beside(OrderBudget.of(context)).waitingCancelAllsMax();
+    }
+
+    private void add(Caller caller, Deque<Caller> callers, int most) {
+        if (callers.size() < most) {
+            waitingCallers++;
+        } else {
+            callers.remove().refuse(new Refusal(Refusal.Kind.OUTCOME_UNKNOWN, "it waits for its turn, so repeat it"));
         }
         callers.add(caller);
     }
@@ -118,10 +141,7 @@ public final class CancelAllHandler {
         if (!selections
                 .computeIfAbsent(line, full -> new OpenSelections())
                 .anyOrderIn(call.orders(), term.leader.ahead())) {
-            throw new Refusal(
-                    RefusalCode.TOO_MANY,
-                    "this selects no open order, and " + WAITING_MAX
-                            + " of your cancel-alls already wait for their turn");
+            throw new Refusal(RefusalCode.TOO_MANY, "this selects no open order, and " + alreadyWait(own));
         }
         Deque<Caller> callers = own.merge(
                         new Request(call.orders(), 0, 0),
@@ -130,34 +150,40 @@ public final class CancelAllHandler {
                                 ? old
                                 : new Waiting(call, date, old.callers))
                 .callers;
-        if (callers.size() == WAITING_MAX) {
-            callers.remove();
-        }
-        callers.add(caller);
+        add(caller, callers, shardIsFull() ? ATTEMPTS_KEPT : WAITING_MAX);
     }
 
     private void serveWaiting() {
-        waiting.forEach((line, own) -> {
-            Iterator<Waiting> oldest = own.values().iterator();
-            for (int served = 0; served < UNDER_WAY_MAX && oldest.hasNext() && hasRoom(line); served++) {
-                Waiting next = oldest.next();
-                oldest.remove();
-                save(next.call, next.date, next.callers);
-            }
-        });
-        waiting.values().removeIf(Map::isEmpty);
-        selections
-                .keySet()
-                .removeIf(line -> waiting.getOrDefault(line, Map.of()).size() < WAITING_MAX / 2);
+        waiting.keySet().stream().limit(LINES_PER_LOOK).toList().forEach(this::serve);
         if (!waiting.isEmpty()) {
             term.after(LOOK_NS, this::serveWaiting);
         }
     }
 
+    /** What is left of the line goes to the back. */
+    private void serve(Line line) {
+        Map<Request, Waiting> own = Objects.requireNonNull(waiting.remove(line));
+        Iterator<Waiting> oldest = own.values().iterator();
+        for (int served = 0; served < UNDER_WAY_MAX && oldest.hasNext() && hasRoom(line); served++) {
+            Waiting next = oldest.next();
+            oldest.remove();
+            waitingCallers -= next.callers.size();
+            save(next.call, next.date, next.callers);
+        }
+        if (own.size() < WAITING_IN_FULL_SHARD_MAX / 2) {
+            selections.remove(line);
+        }
+        if (!own.isEmpty()) {
+            waiting.put(line, own);
+        }
+    }
+
+    /** Sweeps share one pace, so a trader's narrower cancels leave most of it to its cancel of everything. */
     private boolean hasRoom(Line line) {
         KillSweeps sweeps = term.leader.ahead().kills();
-        boolean givesWay = !line.ofAll && sweeps.cancelsOf(line.trader, true) > 0;
-        return sweeps.cancelsOf(line.trader, line.ofAll) < (givesWay ? BESIDE_CANCEL_OF_ALL_MAX : UNDER_WAY_MAX);
+        boolean givesWay = sweeps.sweeps().size() >= OF_SHARD_UNDER_WAY_MAX
+                || (!line.ofAll && sweeps.cancelsOf(line.trader, true) > 0);
+        return sweeps.cancelsOf(line.trader, line.ofAll) < (givesWay ? 1 : UNDER_WAY_MAX);
     }
 
     private void save(Call.CancelAll call, ChangeDate date, Collection<Caller> callers) {
