@@ -123,7 +123,12 @@ final class FillExport {
         CompletableFuture<?> heard = toMicros == Long.MAX_VALUE
                 ? CompletableFuture.completedFuture(null)
                 : onceWhole(() -> front.checkHeard(owner, toMicros).thenApply(unused -> true), 1);
-        return heard.thenApply(unused -> new SpanRows(fromMicros, toMicros, front::shardOf));
+        // The desk's open orders come first, and once those are sent the answer can no longer say why it fails.
+        CompletableFuture<?> kept = owner.isEmpty() && !query.text("from").isEmpty()
+                ? heard.thenCompose(unused -> front.allFinishedOrders(fromMicros, Cursor.START, 1))
+                        .thenApply(whole)
+                : heard;
+        return kept.thenApply(unused -> new SpanRows(fromMicros, toMicros, front::shardOf));
     }
 
     private <T> CompletableFuture<T> onceWhole(Supplier<CompletableFuture<T>> check, int attempt) {
