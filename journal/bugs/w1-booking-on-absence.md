@@ -10,6 +10,8 @@
 Nothing is booked from a record that is wrong about a fill which the desk has, or that holds another venue's child. Every other fill is listed with its reason, and with the id under which `admin adjust` would settle it.
 
 **Cost.** One read for each child. A fill that no child of the desk made, such as one from the venue's own site, is now booked by hand.
-The cluster keeps only the id of a lost order. So a record with nothing but lost fills is believed about their sides and sizes, and about their venue unless an alert names one of them.
+
+**A record of lost fills alone** was still believed about their sides, sizes and venue, since the cluster kept only each lost order's id. A shard now also stores a fingerprint of what the venue's list said of each lost child that filled (`LostFills`), and a child is booked only if the record has the same venue, symbol, side and total size.
+That takes 16 bytes for each of up to 250,000 children, and a second read. Lists have no prices, so those are still the record's. A child that no list has shown to this release is booked by hand.
 
 **Test.** `BookingLostFillsTest` tries every state of a child with every fault in the file. `FinishedOrdersTest` and `LostHistoryTest` check the two codes.

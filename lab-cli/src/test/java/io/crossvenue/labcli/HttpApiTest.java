@@ -78,8 +78,10 @@ class HttpApiTest {
                 .as("the check can fail")
                 .contains("fees");
         // A pull needs a cluster with no majority, so PullCommandTest checks its two calls.
+        // Lost fills need a restore, so LostHistoryTest and ContractEndCallsTest check those.
         assertThat(api.neverSucceeded())
-                .containsExactly("getPull", "pullChildren", "streamBooks", "streamDeskOrders", "streamOrders");
+                .containsExactly(
+                        "checkLostFills", "getPull", "pullChildren", "streamBooks", "streamDeskOrders", "streamOrders");
     }
 
     private void trade() throws Exception {
@@ -206,6 +208,7 @@ class HttpApiTest {
         api.call(409, operator, "retireContract", "", "SNOW");
         api.call(200, trader, "listPositions", "");
         api.call(200, operator, "listBalances", "");
+        api.call(404, operator, "checkLostFills", "", "ELSEWHERE-1", "venue=alder&symbol=C0&side=buy&size=0.5");
         api.call(
                 200,
                 operator,

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -20,8 +21,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** {@code admin reconcile --book}, with a child in every state, and with every fault in the file. */
 class BookingLostFillsTest {
@@ -75,6 +74,7 @@ class BookingLostFillsTest {
         router.orders.put("WORKING", "{'contract':'RAIN','status':'working','children':[]}");
         router.orders.put("FORGOTTEN", "lost");
         router.orders.put("UNARCHIVED", "not-kept");
+        router.lostPurchases.putAll(Map.of("FORGOTTEN-1", 2, "SETTLED-3", 3));
     }
 
     @ParameterizedTest
@@ -101,7 +101,6 @@ class BookingLostFillsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/w1-booking-on-absence.md", withExceptions = MultipleFailuresError.class)
     void aWrongSideIsNotBookedFromARecordOfLostFillsAlone() throws IOException {
         router.export = HEADINGS;
 
@@ -110,9 +109,24 @@ class BookingLostFillsTest {
         assertSoftly(promise -> promise.assertThat(booked()).isEmpty());
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"OTHER_SIDE", "OTHER_SYMBOL", "SIZES_IN_HUNDREDTHS"})
+    void lostFillsAreBookedOnlyAsTheirVenueListedThemToTheCluster(Fault fault) throws IOException {
+        assertThat(book("alder", KNOWN + fault.spoil.apply(LOST)).out()).contains("has not listed");
+        router.export = HEADINGS;
+        book("alder", fault.spoil.apply(LOST));
+        book("birch", LOST);
+        assertThat(booked()).isEmpty();
+
+        book("alder", LOST);
+        assertThat(booked()).isEqualTo(RIGHT);
+    }
+
     @Test
     void everyFillIsBookedInTheVenuesOrder() throws IOException {
         List<Integer> sizes = IntStream.rangeClosed(2, 1_100).boxed().toList();
+        router.lostPurchases.clear();
+        sizes.forEach(n -> router.lostPurchases.merge("FORGOTTEN-" + (1 + n % 7), 1_102 - n, Integer::sum));
 
         book(
                 "alder",

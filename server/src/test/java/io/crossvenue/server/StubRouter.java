@@ -24,6 +24,9 @@ final class StubRouter implements AutoCloseable {
     /** By its id: an order, or the code of a 504. Any other order is not found. */
     final Map<String, String> orders = new ConcurrentHashMap<>();
 
+    /** By a lost child's id: how much of RAIN alder has listed as bought. */
+    final Map<String, Integer> lostPurchases = new ConcurrentHashMap<>();
+
     volatile String export;
     volatile String keptSince = "";
     volatile String alerts = "";
@@ -63,7 +66,13 @@ final class StubRouter implements AutoCloseable {
             case "/v1/admin/positions" -> json(call, 200, "{'positions':[" + positions + "]}");
             case "/v1/admin/fills" -> export(call);
             case "/v1/admin/adjustments" -> adjustments(call);
-            default -> order(call, orders.get(path.replace("/v1/orders/", "")));
+            default -> {
+                if (path.endsWith("/lost-fills")) {
+                    lostFills(call, path.split("/", -1)[4]);
+                } else {
+                    order(call, orders.get(path.replace("/v1/orders/", "")));
+                }
+            }
         }
     }
 
@@ -81,6 +90,16 @@ final class StubRouter implements AutoCloseable {
             json(call, 200, "{}");
         } else {
             send(call, 200, "{\"adjustments\":" + adjustments + "}");
+        }
+    }
+
+    private void lostFills(HttpExchange call, String childId) throws IOException {
+        if (call.getRequestURI()
+                .getQuery()
+                .equals("venue=alder&symbol=RAIN&side=buy&size=" + lostPurchases.get(childId))) {
+            json(call, 200, "{}");
+        } else {
+            json(call, 409, "{'code':'conflict','detail':'not listed'}");
         }
     }
 

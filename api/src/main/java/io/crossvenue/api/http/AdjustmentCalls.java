@@ -1,11 +1,16 @@
 package io.crossvenue.api.http;
 
 import io.crossvenue.api.json.AdjustmentJson;
+import io.crossvenue.api.json.Words;
+import io.crossvenue.config.Numbers;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.desk.Adjustment;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.history.LostFills;
+import io.crossvenue.core.money.Sizes;
+import io.crossvenue.core.order.Side;
 import io.crossvenue.router.front.Front;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -41,6 +46,18 @@ final class AdjustmentCalls {
         Adjustment undo =
                 booked(editor.desk(), call.path("id")).undo(call.trader().name());
         return answer(undo, editor.change(call, new DeskChange.Adjust(List.of(undo))));
+    }
+
+    CompletableFuture<HttpAnswer> checkLostFills(HttpCall call) {
+        Query query = call.query("venue", "symbol", "side", "size");
+        LostFills fills = new LostFills(
+                call.path("childId"),
+                query.text("venue"),
+                query.text("symbol"),
+                Words.choice("side", query.text("side"), Side.class),
+                Sizes.parse("size", Numbers.decimal("size", query.text("size"))));
+        return front.checkLostFills(fills)
+                .thenApply(listed -> HttpAnswer.ok(fills.childId(), (out, id) -> out.text("childId", id)));
     }
 
     private static CompletableFuture<HttpAnswer> answer(Adjustment asked, CompletableFuture<Desk> saved) {

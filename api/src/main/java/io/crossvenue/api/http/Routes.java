@@ -230,6 +230,7 @@ final class Routes {
         upload("/v1/admin/contracts", "uploadContracts", listings::upload);
         AdjustmentCalls adjustments = new AdjustmentCalls(editor, apiThread.front());
         operator(POST, "/adjustments", "bookAdjustment", adjustments::book);
+        operator(GET, "/children/:childId/lost-fills", "checkLostFills", adjustments::checkLostFills);
         operator(DELETE, "/adjustments/:id", "undoAdjustment", bare(adjustments::undo));
         operator(GET, "/adjustments", "listAdjustments", adjustments::list);
         operator(GET, "/traders", "listTraders", traders::list);

@@ -6,6 +6,7 @@ import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.DeskVersion;
 import io.crossvenue.core.gateway.VenueFunds;
+import io.crossvenue.core.history.LostFills;
 import io.crossvenue.core.lead.ShardHealth;
 import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Order;
@@ -51,6 +52,11 @@ abstract class FixOnlyFront implements Front {
     @Override
     public CompletableFuture<?> checkHeard(String owner, long beforeMicros) {
         throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<?> checkLostFills(LostFills fills) {
+        return checkListings(List.of());
     }
 
     @Override

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crossvenue.core.desk.Adjustment;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.history.LostFills;
+import io.crossvenue.core.order.Side;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -13,6 +15,15 @@ import org.junit.jupiter.api.Test;
 class ContractEndCallsTest {
     @AutoClose
     private final TestServer server = new TestServer();
+
+    @Test
+    void aLostChildsFillsAreCheckedInTheVenuesTerms() {
+        String check = "/v1/admin/children/K-1/lost-fills?venue=alder&symbol=R%2F5&side=sell&size=";
+        server.front.lostFills = new LostFills("K-1", "alder", "R/5", Side.SELL, 2_50);
+
+        assertThat(server.get(check + "2.5", OPERATOR).body()).isEqualTo("{\"childId\":\"K-1\"}");
+        assertThat(server.get(check + "250", OPERATOR).statusCode()).isEqualTo(409);
+    }
 
     @Test
     void anAdjustmentJustAfterTheLastCheckKeepsTheContractOpen() {

@@ -17,6 +17,7 @@ import io.crossvenue.core.desk.Revision;
 import io.crossvenue.core.desk.Role;
 import io.crossvenue.core.desk.Trader;
 import io.crossvenue.core.gateway.VenueFunds;
+import io.crossvenue.core.history.LostFills;
 import io.crossvenue.core.lead.ShardHealth;
 import io.crossvenue.core.ledger.FirstSentOrders;
 import io.crossvenue.core.money.Sizes;
@@ -80,6 +81,7 @@ final class ScriptedFront implements Front {
     volatile long askedTradedSinceMicros;
     volatile Supplier<CompletableFuture<MergedBook>> onBook = () -> refuse(Refusal.Kind.UNAVAILABLE);
     volatile Cursor booked = Cursor.START;
+    volatile LostFills lostFills;
     volatile Supplier<CompletableFuture<?>> onCheckHeard = () -> CompletableFuture.completedFuture(true);
     volatile Function<Cursor, CompletableFuture<Page>> onPage = from -> page(null);
     volatile boolean ready = true;
@@ -257,6 +259,11 @@ final class ScriptedFront implements Front {
     @Override
     public CompletableFuture<?> checkHeard(String owner, long beforeMicros) {
         return onCheckHeard.get();
+    }
+
+    @Override
+    public CompletableFuture<?> checkLostFills(LostFills fills) {
+        return fills.equals(lostFills) ? CompletableFuture.completedFuture(fills) : refuse(Refusal.Kind.CONFLICT);
     }
 
     @Override

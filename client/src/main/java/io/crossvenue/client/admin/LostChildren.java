@@ -5,6 +5,7 @@ import io.crossvenue.api.json.Words;
 import io.crossvenue.client.ApiClient;
 import io.crossvenue.client.Refused;
 import io.crossvenue.core.RefusalCode;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.core.order.Status;
 import java.io.IOException;
@@ -18,6 +19,7 @@ final class LostChildren {
 
     private final ApiClient api;
     private final Map<String, Answer> answers = new HashMap<>();
+    private final Map<String, Boolean> listed = new HashMap<>();
 
     /** The venues of the few lost children that alerts name. The cluster keeps no venue for the others. */
     private final Map<String, String> alerted = new HashMap<>();
@@ -46,6 +48,34 @@ final class LostChildren {
             answers.put(childId, answer);
         }
         return answer;
+    }
+
+    /** Whether the venue has listed the child to the cluster with this side and symbol, as in "buy RAIN-5", and this size filled. */
+    boolean wasListed(RecordedFill fill, String trade, long size) throws IOException, InterruptedException {
+        String[] sideAndSymbol = trade.split(" ", 2);
+        String path = "/v1/admin/children/%s/lost-fills?venue=%s&symbol=%s&side=%s&size=%s"
+                .formatted(
+                        fill.childId(),
+                        ApiClient.escape(fill.venue()),
+                        ApiClient.escape(sideAndSymbol[1]),
+                        sideAndSymbol[0],
+                        Sizes.text(size));
+        if (!listed.containsKey(path)) {
+            listed.put(path, passes(path));
+        }
+        return listed.get(path);
+    }
+
+    private boolean passes(String check) throws IOException, InterruptedException {
+        try {
+            api.get(check);
+            return true;
+        } catch (Refused refusal) {
+            if (refusal.is(RefusalCode.CONFLICT) || refusal.is(RefusalCode.INVALID)) {
+                return false;
+            }
+            throw refusal;
+        }
     }
 
     static boolean isChildId(String id) {

@@ -31,6 +31,9 @@ final class MissingFills implements Reconciliation.Mismatches {
     private final EarlierBookings earlier;
     private final boolean booking;
     private final List<FillPair> missing = new ArrayList<>();
+    /** What the record shows as filled in all, for each of their children. */
+    private final Map<String, Long> filledByChild = new HashMap<>();
+
     private final List<Left> left = new ArrayList<>();
     private final Map<String, List<RecordedFill>> samples = new HashMap<>();
     private final Map<String, String> distrusted = new TreeMap<>();
@@ -81,6 +84,12 @@ final class MissingFills implements Reconciliation.Mismatches {
             }
         } else if (!leave(fill, obstacle(pair, ofChild)) && !distrusted.containsKey(fill.venue())) {
             missing.add(pair);
+            filledByChild.computeIfAbsent(
+                    fill.childId(),
+                    id -> ofChild.stream()
+                            .flatMap(line -> Stream.ofNullable(line.figures()))
+                            .mapToLong(RecordedFill.Figures::size)
+                            .sum());
         }
     }
 
@@ -140,11 +149,7 @@ final class MissingFills implements Reconciliation.Mismatches {
             if (!distrusted.containsKey(fill.venue())) {
                 LostChildren.Answer answer = children.about(fill.childId());
                 checkVenue(fill, answer);
-                String contract = contractOf(pair);
-                boolean fits = answer.contract().isEmpty() || answer.contract().equals(contract);
-                if (!leave(
-                        fill,
-                        fits ? answer.doubt() : "its order is of " + answer.contract() + ", and its symbol is not")) {
+                if (!leave(fill, doubt(pair, answer, children))) {
                     proven.add(pair);
                 }
             }
@@ -161,6 +166,19 @@ final class MissingFills implements Reconciliation.Mismatches {
                 contracts,
                 stated.pairs(
                         api, contracts, missing.stream().map(this::contractOf).toList())));
+    }
+
+    private String doubt(FillPair pair, LostChildren.Answer answer, LostChildren children)
+            throws IOException, InterruptedException {
+        if (!answer.contract().isEmpty() && !answer.contract().equals(contractOf(pair))) {
+            return "its order is of " + answer.contract() + ", and its symbol is not";
+        }
+        RecordedFill fill = pair.any();
+        long filled = filledByChild.getOrDefault(fill.childId(), 0L);
+        return !answer.doubt().isEmpty() || children.wasListed(fill, pair.venuesTrade(), filled)
+                ? answer.doubt()
+                : "%s has not listed its child to the cluster as %s, with %s filled"
+                        .formatted(fill.venue(), pair.venuesTrade(), Sizes.text(filled));
     }
 
     private void leaveThoseCounted(PositionGaps gaps) {

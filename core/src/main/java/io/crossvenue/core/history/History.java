@@ -52,6 +52,9 @@ public interface History {
 
     boolean anyForgotten();
 
+    /** Whether the venue has listed a lost child with just these fills. */
+    boolean wasListed(LostFills fills);
+
     /** A lost order that a venue has, and that {@link #forgottenOrder} does not know, was made by this time. 0 if there can be none. */
     long unnamedThroughMicros();
 

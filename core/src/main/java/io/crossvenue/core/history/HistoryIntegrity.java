@@ -51,6 +51,7 @@ public final class HistoryIntegrity implements History {
     private @Nullable Note loss;
     private boolean mayBePull;
     private ForgottenOrders forgotten;
+    private ForgottenOrders lostFills;
     private long unnamedMicros;
     private List<PossiblePull> possiblePulls;
     private List<RouterSeat> routers;
@@ -86,6 +87,7 @@ public final class HistoryIntegrity implements History {
         mayBePull = state.mayBePull();
         lastLossMicros = state.lastLossMicros();
         forgotten = ForgottenOrders.of(state.forgotten());
+        lostFills = ForgottenOrders.of(state.lostFills());
         unnamedMicros = state.unnamedMicros();
         possiblePulls = state.possiblePulls();
         routers = state.routers();
@@ -108,7 +110,8 @@ public final class HistoryIntegrity implements History {
                 forgotten,
                 unnamedMicros,
                 possiblePulls,
-                routers);
+                routers,
+                lostFills);
     }
 
     @Override
@@ -474,6 +477,26 @@ public final class HistoryIntegrity implements History {
         return ((untagged || full) && unnamed(atMicros)) || !news.isEmpty();
     }
 
+    public boolean noteLostFills(List<Long> marks, List<Long> orders) {
+        SortedMap<Long, Long> news = new TreeMap<>();
+        for (int i = 0; i < marks.size(); i++) {
+            if (lostFills.numberOf(marks.get(i)) == 0) {
+                news.put(marks.get(i), orders.get(i));
+            }
+        }
+        if (news.isEmpty()) {
+            return false;
+        }
+        ForgottenOrders all = lostFills.plus(news);
+        lostFills = all.orders() > ForgottenOrders.ORDERS_MAX ? all.withoutTheOldest() : all;
+        return true;
+    }
+
+    @Override
+    public boolean wasListed(LostFills fills) {
+        return lostFills.numberOf(fills.mark()) != 0;
+    }
+
     public boolean unnamed(long atMicros) {
         boolean later = atMicros > unnamedMicros;
         unnamedMicros = Math.max(unnamedMicros, atMicros);
@@ -489,6 +512,7 @@ public final class HistoryIntegrity implements History {
             return false;
         }
         forgotten = ForgottenOrders.NONE;
+        lostFills = ForgottenOrders.NONE;
         earlierLossesAreUnnamed();
         return true;
     }

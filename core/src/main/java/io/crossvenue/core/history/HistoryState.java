@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param unnamedMicros an order that was lost before this time may be missing from {@code forgotten}
  * @param possiblePulls those that orders may wait for, oldest first
  * @param routers the data folders that were in use when all routers were last in touch
+ * @param lostFills as {@code forgotten}, with each {@link LostFills#mark} for a tag
  */
 public record HistoryState(
         long beganMicros,
@@ -41,11 +42,28 @@ public record HistoryState(
         List<Long> forgotten,
         long unnamedMicros,
         List<PossiblePull> possiblePulls,
-        List<RouterSeat> routers) {
+        List<RouterSeat> routers,
+        List<Long> lostFills) {
     public static final HistoryState NONE = new HistoryState(
-            0, 0, List.of(), Restart.NONE, 0, 0, null, List.of(), 0, 0, false, List.of(), 0, List.of(), List.of());
+            0,
+            0,
+            List.of(),
+            Restart.NONE,
+            0,
+            0,
+            null,
+            List.of(),
+            0,
+            0,
+            false,
+            List.of(),
+            0,
+            List.of(),
+            List.of(),
+            List.of());
 
     public HistoryState {
+        lostFills = Objects.requireNonNullElse(lostFills, List.of());
         forgotten = Objects.requireNonNullElse(forgotten, List.of());
         possiblePulls = Objects.requireNonNullElse(possiblePulls, List.of());
         routers = Objects.requireNonNullElse(routers, List.of());

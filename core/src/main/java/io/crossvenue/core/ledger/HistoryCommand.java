@@ -1,6 +1,7 @@
 package io.crossvenue.core.ledger;
 
 import io.crossvenue.core.history.HistoryIntegrity;
+import io.crossvenue.core.history.LostFills;
 import io.crossvenue.core.history.PossiblePull;
 import io.crossvenue.core.history.RouterSeat;
 import java.util.List;
@@ -144,6 +145,14 @@ public sealed interface HistoryCommand extends Command {
         @Override
         public boolean applyTo(Ledger ledger, long atMicros) {
             return ledger.integrity().nameForgotten(orderIds, atMicros);
+        }
+    }
+
+    /** The {@link LostFills#mark} of each such child that has filled, and at the same place its order's number. */
+    record NoteLostFills(List<Long> marks, List<Long> orders) implements HistoryCommand {
+        @Override
+        public boolean applyTo(Ledger ledger, long atMicros) {
+            return ledger.integrity().noteLostFills(marks, orders);
         }
     }
 

@@ -10,11 +10,13 @@ import io.crossvenue.core.Refusal.Kind;
 import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Kill;
+import io.crossvenue.core.history.LostFills;
 import io.crossvenue.core.order.FixOrigin;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.core.order.OrderRef;
+import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.platform.Disk;
 import io.crossvenue.router.ArchiveOptions;
@@ -39,6 +41,30 @@ class LostHistoryTest {
         restore(backups);
 
         assertNextIsNewAndArchived(forgotten);
+    }
+
+    @Test
+    void aLostChildsFillsAreKnownAsItsVenueListedThemEvenToALaterLeader() {
+        String kept = routers.trade("kept", 7).children().get(0).id();
+        List<Storage.Image> backups = backUp();
+        String lost = routers.trade("forgotten", 7).children().get(0).id();
+        restore(backups);
+        routers.runFor(120_000);
+        routers.leader().host.kill();
+        routers.awaitReady();
+        LostFills truth = new LostFills(lost, "alder", "C0", Side.BUY, 7_00);
+
+        assertThat(List.of(
+                        truth,
+                        new LostFills(kept, "alder", "C0", Side.BUY, 7_00),
+                        new LostFills("ELSEWHERE-1", "alder", "C0", Side.BUY, 7_00),
+                        new LostFills(lost, "birch", "C0", Side.BUY, 7_00),
+                        new LostFills(lost, "alder", "C1", Side.BUY, 7_00),
+                        new LostFills(lost, "alder", "C0", Side.SELL, 7_00),
+                        new LostFills(lost, "alder", "C0", Side.BUY, 7_01)))
+                .filteredOn(fills ->
+                        routers.ask(front -> front.checkLostFills(fills).handle((listed, refusal) -> refusal == null)))
+                .containsExactly(truth);
     }
 
     @Test

@@ -10,6 +10,7 @@ import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.DeskStop;
 import io.crossvenue.core.desk.DeskVersion;
 import io.crossvenue.core.execution.ExecutionQuery;
+import io.crossvenue.core.history.LostFills;
 import io.crossvenue.core.ledger.FirstSentOrders;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Execution;
@@ -109,6 +110,9 @@ public sealed interface Call {
 
     /** Answered with {@link Notice.Saved}, or refused if a fill that its venue dates before this time may yet come. */
     record CheckHeard(String owner, long beforeMicros) implements Call {}
+
+    /** It is refused unless the venue has listed just these. */
+    record CheckLostFills(LostFills fills) implements Call {}
 
     /** Has the shard book nothing more with a date before this time. Answered with {@link Notice.DeskAt} once all that it did book has committed. */
     record CloseSpan(long toMicros) implements Call {}

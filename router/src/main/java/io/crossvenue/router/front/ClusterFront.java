@@ -15,6 +15,7 @@ import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.DeskVersion;
 import io.crossvenue.core.desk.Trader;
 import io.crossvenue.core.gateway.VenueFunds;
+import io.crossvenue.core.history.LostFills;
 import io.crossvenue.core.lead.ShardHealth;
 import io.crossvenue.core.ledger.FirstSentOrders;
 import io.crossvenue.core.order.Amendment;
@@ -337,6 +338,12 @@ public final class ClusterFront implements Front {
     @Override
     public CompletableFuture<?> checkHeard(String owner, long beforeMicros) {
         return dispatch.callEveryShard(new Call.CheckHeard(owner, beforeMicros), Notice.Saved.class);
+    }
+
+    @Override
+    public CompletableFuture<?> checkLostFills(LostFills fills) {
+        int shard = dispatch.shardOf(new OrderRef.ById(OrderIds.parentOf(fills.childId())));
+        return dispatch.call(shard, "", new Call.CheckLostFills(fills), Notice.Saved.class);
     }
 
     /** Shard 0 dates adjustments and results, so the others close only once they have its desk. */

@@ -10,6 +10,7 @@ import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.DeskVersion;
 import io.crossvenue.core.desk.Trader;
 import io.crossvenue.core.gateway.VenueFunds;
+import io.crossvenue.core.history.LostFills;
 import io.crossvenue.core.lead.ShardHealth;
 import io.crossvenue.core.ledger.FirstSentOrders;
 import io.crossvenue.core.order.Amendment;
@@ -172,6 +173,9 @@ public interface Front {
 
     /** Fails if a fill of this trader's, or anyone's if the owner is empty, may yet come with a venue's time before this one. */
     CompletableFuture<?> checkHeard(String owner, long beforeMicros);
+
+    /** Fails with {@code CONFLICT} unless the cluster has lost this child, and its venue has listed it with just these fills. */
+    CompletableFuture<?> checkLostFills(LostFills fills);
 
     /**
      * Every read that begins afterwards sees all that will ever be booked with a date before this time. It fails if the time is about to

@@ -5,6 +5,7 @@ import io.crossvenue.core.gateway.Gateway;
 import io.crossvenue.core.gateway.MassStatus;
 import io.crossvenue.core.history.History;
 import io.crossvenue.core.history.HistoryState;
+import io.crossvenue.core.history.LostFills;
 import io.crossvenue.core.ledger.HistoryCommand;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.ledger.ShardCommand;
@@ -375,6 +376,7 @@ final class VenueAudit implements MassStatus.Reader {
             term.whenCommitted(() -> host.count(RouterEvent.FORGOTTEN_CHILD_LISTED));
         }
         name(children);
+        noteFills(children.stream().filter(child -> child.filled() > 0).toList());
         List<ListedChild> told = children.stream()
                 .filter(child -> child.open() || !unknown.full())
                 .toList();
@@ -395,6 +397,17 @@ final class VenueAudit implements MassStatus.Reader {
                 .distinct()
                 .toList()));
         forgottenListed += lost.stream().filter(child -> !child.open()).count();
+    }
+
+    /** An operator's file of their fills is checked against this before any is booked. */
+    private void noteFills(List<ListedChild> lost) {
+        term.leader.propose(new HistoryCommand.NoteLostFills(
+                lost.stream()
+                        .map(child -> new LostFills(
+                                        child.childId(), venue, child.symbol(), child.side(), child.filled())
+                                .mark())
+                        .toList(),
+                lost.stream().map(this::numberOf).toList()));
     }
 
     private void cancelIfOpen(ListedChild child) {

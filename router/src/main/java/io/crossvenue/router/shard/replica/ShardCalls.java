@@ -4,6 +4,7 @@ import io.crossvenue.core.Refusal;
 import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.gateway.VenueFunds;
 import io.crossvenue.core.history.History;
+import io.crossvenue.core.history.LostFills;
 import io.crossvenue.core.lead.HealthCheck;
 import io.crossvenue.core.lead.UnheardFills;
 import io.crossvenue.core.ledger.HistoryCommand;
@@ -34,6 +35,7 @@ record ShardCalls(
         handlers.on(Call.ReadIndex.class, (caller, read) -> readIndex(caller));
         handlers.on(Call.ShowHealth.class, (caller, show) -> showHealth(caller));
         handlers.on(Call.CheckHeard.class, this::checkHeard);
+        handlers.on(Call.CheckLostFills.class, this::checkLostFills);
         handlers.on(Call.ShowBalances.class, (caller, show) -> showBalances(caller));
         handlers.on(Call.Waive.class, this::waive);
     }
@@ -61,6 +63,16 @@ record ShardCalls(
                                 : Optional.<Refusal>empty())
                         .ifPresentOrElse(
                                 caller::refuse, () -> term.tellWhenCommitted(caller, new Notice.Saved(caller.id()))));
+    }
+
+    private void checkLostFills(Caller caller, Call.CheckLostFills check) {
+        LostFills fills = check.fills();
+        if (!term.leader.ahead().history().wasListed(fills)) {
+            throw new Refusal(
+                    Refusal.Kind.CONFLICT,
+                    fills.venue() + " has not listed a lost child with that id, symbol, side and filled size");
+        }
+        term.tellWhenCommitted(caller, new Notice.Saved(caller.id()));
     }
 
     private void closeSpan(Caller caller, Call.CloseSpan close) {
