@@ -181,7 +181,7 @@ That fix did not stop the refusals. These are one run each on 12 cores of a crow
 | A leader's 10 s for a stuck queue also begin after its first 10,000 orders (`0296e7b5`, reverted) | 2,496 | 2,061 |
 
 The routers were taking over 1,000 orders a second, so the backlog was draining. The last run logged who began the flood, and it was the leader, by its rule for pace.
-It had been offered 30,739 submits, the last 20,952 in 9.7 s, because clients repeated their unanswered orders. So the guess of the rule for a stuck queue was at best half right. Leaving repeats out of the pace was not tried.
+It had been offered 30,739 submits, the last 20,952 in 9.7 s, because clients repeated their unanswered orders. So the guess of the rule for a stuck queue was at best half right. An inherited backlog's pace [no longer counts](bugs/z2-storms-and-backlogs.md) while the leader keeps up.
 
 ## The cold leader beside 0.4.0's
 These runs of `e92f8c9f` were a shorter `outage`: the kill came after 8 s of traffic, 15 s followed it, and resting orders lived 8 s at most. Two ran at a time, each on 16 of 32 AMD EPYC cores, with seeds 55111 to 55113.

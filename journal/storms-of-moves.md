@@ -165,9 +165,9 @@ The old code acknowledged 350 to 10,141 of about 132,000 orders there, and the n
 
 - **New connections have no slices.** One thread's queue went from none to 3,332 submits within 2 s, and its turns from 74 ms to over a second. In a profile of a storm, its two costliest calls were those that register and close sockets.
   Most failed lines are then connections that time out. Serving old connections first might let the open orders drain.
-- **A stream can still be refused,** if every place is taken and no spare is idle. `ConnectionRoomTest` has a marked test of that. Its fix must displace busy spares, which `SpareConnectionsTest` forbids today.
+- **A stream could be refused** if every place was taken and no spare was idle. [That is fixed](bugs/z2-storms-and-backlogs.md).
 
-`TradingFloorTest` has marked tests of the two ways in which the load's traders leave a router that is only slow. The storm itself has no test. It needs turns that grow with the work, and connections that fail because of them. Virtual time charges nothing for work, and the simulator's traders do not use the HTTP and FIX ports. On real processes, the result depends on the machine.
+The load's traders now keep their working lines. The storm itself has no test. It needs turns that grow with the work, and connections that fail because of them. Virtual time charges nothing for work, and the simulator's traders do not use the HTTP and FIX ports. On real processes, the result depends on the machine.
 
 The rehearsal was not extended to the HTTP and FIX ports. The worst storms outlasted the cold start by a minute, so it could only make them rarer.
 

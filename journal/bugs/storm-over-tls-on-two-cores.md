@@ -1,6 +1,6 @@
 # A storm over TLS on two cores does not end
 
-**Still open.** `TradingFloorTest` has a marked test of one cause. It was found while checking [the probe of a silent machine](../elections-under-load.md#asking-the-machine) on real processes.
+**Still open.** One cause [has been fixed](z2-storms-and-backlogs.md) since these runs. The storm was found while checking [the probe of a silent machine](../elections-under-load.md#asking-the-machine) on real processes.
 
 The whole lab shared two cores, with TLS, 200 traders, 20,000 book updates and 500 orders a second for 35 s. The leader was paused five times for 450 ms. These are one run each, with seed 55104.
 
@@ -49,7 +49,7 @@ In one more run, the load skipped the tasks of closed connections. It then finis
 But hundreds of handshakes still timed out, and the audit found 502 `late-final` and 1,076 `not-final`. So that is no cure, and the load was left as it is. Taking the newest task first, as the routers do, was not tried.
 
 With [traders who keep their working lines](../storms-of-moves.md#designs-that-lost), dials fell from 16,941 to 3,880 and `not-final` from 135 to 10, but `late-final` only from 827 to 818, in one run each.
-A trader queues a repeat every 6 s, even if its earlier attempts have not left the client. The marked test shows that, though mending it may not end the storm.
+A trader queued a repeat every 6 s, even if its earlier attempts had not left the client.
 
 ## The routers' part
 
