@@ -4,18 +4,24 @@
 
 **How it showed.** A venue bid 0.80 for 444, and its fee's rounding let only fills of 4 keep a limit of 0.7887.
 
-**Cause.** An order [passed a level over](level-taken-whole-or-not-at-all.md) if it needed over 32 children of under 16 contracts there. We call those crumbs.
+**Cause.** An order [passed a level over](level-taken-whole-or-not-at-all.md) if it needed over 32 children of under 16 contracts there. We call such children crumbs.
 
-**Fix.** Every order takes crumbs. Standing orders' crumbs are paced by `CrumbPace`: each shard sends a venue a run of 250, or 50 a second. When those or the venue's messages run out, the orders rest for 5 s, and then come back. An order takes no more crumbs once it is large enough to risk `fill-cap`. Under an operator's cap on children, it takes them only if half of what is left of the cap is enough. A model-run tester of routing showed that merely stopping at half was not: the last 32 bites then reached the cap.
+**Fix.** Every order takes crumbs, and no bound on them depends on its size. `CrumbPace` lets a shard's standing orders send a venue a run of 250, or 50 a second. Beyond that each order still has 50 of its own in 5 s, and then rests. Crumbs stop short of an operator's cap on children, and of `fill-cap`. They get only the messages that other children leave.
 
-| Option | Why not |
+Model-run testers broke the first fix in three ways.
+
+| First fix | What it broke |
 |---|---|
-| No bound | It was measured before, at two to four times the children. |
-| The design that `98e31c1b` reverted | A standing order of 128 still filled where one of 129 only rested. |
-| 32 crumbs for each order | An order of 132 would fill whole, and one of 136 only 128. |
+| A pause brought the old bound of 32 back | Beside a colleague's long run, 128 filled whole and 132 filled nothing. |
+| Under a cap, an order took crumbs only if half of it was enough for all | 200 filled whole, and 2,400 filled nothing. |
+| An `ioc` order's crumbs were not paced | Four such orders used up a limit of 27 messages a second, and 2 or 3 of 8 plain orders paid 10 cents more. |
 
-**Cost.** [About a third more children](../price-against-0.5.0.md) at the peak. Standing orders' crumbs are bounded by the pace above. An `ioc` order's are not paced: only its size, its time and 5,000 children bound them. A book's `limitToTake` is unchanged, so a tighter limit can now take a level too, in crumbs.
+With no bound at all, the desk sends two to four times the children.
 
-**What stays.** That tester also showed that a pause holds back every standing order on its venue, so a `gtd` order of a few seconds can expire unfilled. `RoundedFeeTest` has a marked test. Crumbs go one after another, so an `ioc` order gets as many as its time allows. A round still sends what one bite leaves to the next best price.
+**Cost.** On simulated seed 5601 of `desk-peak`, each order's own 50 raise the children for each parent from 2.76 to 3.05. 0.5.0 sent about 2.1. They [buy no surplus that shows in the mean](../price-against-0.5.0.md), since a crumb trades within a fee's rounding of its limit. They are the price of the rule that a larger order fills no less.
 
-**Test.** `RoundedFeeTest.smallBitesFillAnOrderOfAnySizeWhole`, and the three after it.
+**`limitToTake` is not the tightest limit that trades.** If an order of 4 trades at a limit, every larger order now does too. So the tightest limit is the one that admits a single contract. We tried that as `limitToTake`. An order for a level of 2,000 at that limit then filled 520 in 130 children, on a venue that takes 27 messages a second. At today's limit it fills whole. That would harm every program that follows the manual, so we undid it. `LimitToTakeTest` has that case, and the strict form stays marked.
+
+**What stays.** Crumbs go one after another, so an `ioc` order gets as many as its time allows. A round still sends what one bite leaves to the next best price.
+
+**Test.** `RoundedFeeTest`.

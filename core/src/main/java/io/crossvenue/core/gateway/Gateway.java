@@ -52,6 +52,7 @@ public final class Gateway {
     private final ReplyJudge replies;
     private final ImpossibleFigures impossibleFigures;
     private VenueTerms venue;
+    private boolean missedAnOrder;
 
     /** Hears what a gateway learns. */
     public interface Listener {
@@ -198,6 +199,21 @@ public final class Gateway {
     /** Whether the venue is ready, and most of its allowance of messages is unspent. */
     public boolean hasRoomToSpare() {
         return availability() == Availability.READY && poller.scheduler.roomToSpare();
+    }
+
+    /** Whether more of the limit is unspent than a child needs. */
+    public boolean hasMessagesToSpare() {
+        return poller.scheduler.messagesToSpare();
+    }
+
+    /** A new order may use this venue. */
+    public void orderArrived() {
+        missedAnOrder = !loggedOn();
+    }
+
+    /** Whether such an order has come since the last session ended. */
+    public boolean missedAnOrder() {
+        return missedAnOrder;
     }
 
     /** Whether the venue is logging on, out of messages or slow to answer, and so should soon take children again. */
@@ -544,6 +560,7 @@ public final class Gateway {
     /** The venue has answered a logon. */
     public void connected(VenueConnection connection, long venueMicros) {
         clock(venueMicros);
+        missedAnOrder = false;
         boolean listWanted = poller.connected(connection, venueMicros);
         massStatus.connected(venueMicros, listWanted);
         recentFills.connected();

@@ -208,6 +208,10 @@ final class MessageScheduler {
         return messages.configuredPerSec;
     }
 
+    boolean messagesToSpare() {
+        return messages.has(KEPT_FROM_SWEEPS, time.nowNs());
+    }
+
     double borrowedPerSec() {
         return messages.borrowed.perSec(time.nowNs());
     }

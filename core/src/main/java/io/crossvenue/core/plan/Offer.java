@@ -23,11 +23,8 @@ import org.jspecify.annotations.Nullable;
  * @param levels best first, in prices of the order's outcome; never empty
  */
 public record Offer(Book book, ListingRules rules, List<Level> levels) {
-    /** A fee that rounds down may admit only part of a level, which is then taken in bites. Those of this size always are. */
-    private static final long BITE_MIN = Sizes.of(16);
-
-    /** So are smaller ones, if so many would be enough. If more are needed, they are <b>crumbs</b>. */
-    private static final long SMALL_BITES_MAX = 32;
+    /** A fee that rounds down may admit only part of a level, which is then taken in bites. Smaller ones than this are <b>crumbs</b>. */
+    public static final long BITE_MIN = Sizes.of(16);
 
     /** How much of a displayed level is neither the desk's own nor claimed. */
     public interface FreeSize {
@@ -38,9 +35,9 @@ public record Offer(Book book, ListingRules rules, List<Level> levels) {
      * What an order asks of a book.
      *
      * @param reach the furthest price of YES
-     * @param crumbsMax how many small children it can spend on a level, if that is more than any order may
+     * @param leastBite it leaves out a level that admits only smaller bites
      */
-    public record Want(Terms terms, long size, int reach, long crumbsMax) {}
+    public record Want(Terms terms, long size, int reach, long leastBite) {}
 
     /** Null if the book has nothing for this order. Levels past the wanted size are left out. */
     public static @Nullable Offer of(Book book, ListingRules rules, Want want, FreeSize free) {
@@ -72,14 +69,16 @@ public record Offer(Book book, ListingRules rules, List<Level> levels) {
             if (side.cost(childPrice) > side.cost(want.reach)) {
                 break;
             }
-            long size = rules.tradable(Math.min(wanted - total, free.of(yesPrice, ladder.size(rank))));
+            long freeSize = rules.tradable(free.of(yesPrice, ladder.size(rank)));
+            long size = Math.min(rules.tradable(wanted - total), freeSize);
             if (size <= 0) {
                 continue;
             }
+            long bite = worst.sizeAt(
+                    Outcome.YES.price(childPrice, terms.outcome()), false, Math.max(wanted, want.leastBite));
             // A child is admitted whole, so its size so far counts against each further level.
-            long room = worst.sizeAt(Outcome.YES.price(childPrice, terms.outcome()), false, wanted)
-                    - (oneChild ? total : 0);
-            if (room < leastRoom(size, Math.max(SMALL_BITES_MAX, want.crumbsMax))) {
+            long room = bite - (oneChild ? total : 0);
+            if (room <= 0 || bite < Math.min(freeSize, want.leastBite)) {
                 break;
             }
             size = oneChild ? Math.min(size, room) : size;
@@ -87,15 +86,6 @@ public record Offer(Book book, ListingRules rules, List<Level> levels) {
             total += size;
         }
         return levels.isEmpty() || total < rules.minTakingSize() ? null : new Offer(book, rules, levels);
-    }
-
-    /** A level of this size has only crumbs unless each child may have at least this much of it. */
-    public static long leastRoom(long size) {
-        return leastRoom(size, SMALL_BITES_MAX);
-    }
-
-    private static long leastRoom(long size, long bitesMax) {
-        return Math.max(1, Math.min(BITE_MIN, -Math.floorDiv(-size, bitesMax)));
     }
 
     /** A level as a taker of this outcome on this side sees it. */

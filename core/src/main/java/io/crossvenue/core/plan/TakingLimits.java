@@ -14,7 +14,7 @@ import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the tightest limit at which an order takes a level in more than crumbs. A net price is no such limit, since the planner must allow for
+ * Finds the tightest limit at which an order takes a level with at most a few crumbs. A net price is no such limit, since the planner must allow for
  * the worst rounding of the fee. The search is costly and every read of a book needs it for each level, so its results are
  * kept. It serves one thread at a time.
  */
@@ -22,6 +22,7 @@ public final class TakingLimits {
     /** With more, all are forgotten. A venue's contracts usually share their rules, and so their two tables. */
     private static final int TABLES_MAX = 128;
 
+    private static final long CRUMBS_MAX = 32;
     private static final short UNKNOWN = 0;
     private static final short NONE = -1;
 
@@ -83,7 +84,8 @@ public final class TakingLimits {
         }
 
         private int stepsNeeded(long size) {
-            return (int) -Math.floorDiv(-Offer.leastRoom(size), rules.sizeStep());
+            long bite = Math.max(1, Math.min(Offer.BITE_MIN, -Math.floorDiv(-size, CRUMBS_MAX)));
+            return (int) -Math.floorDiv(-bite, rules.sizeStep());
         }
 
         private int search(Book book, int price, long size) {

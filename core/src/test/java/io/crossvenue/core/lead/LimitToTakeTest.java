@@ -122,6 +122,27 @@ class LimitToTakeTest {
         assertThat(shard.leader.markMicros("C", shard.time.wallMicros())).isEqualTo(Valuation.NO_MARK);
     }
 
+    @Test
+    void anOrderAtALevelsLimitTakesAllOfItUnderALowMessageLimit() {
+        TestShard shard = new TestShard(
+                new VenueTerms("A", Finality.ORDERED, 100, 27, 0, Fees.quadratic(69_500, Rounding.HALF_UP)),
+                Outcome.YES);
+        ModelVenue a = new ModelVenue(shard.a, shard, new Random(1), 10_000);
+        a.asks.put(2_000, 2_000L);
+        shard.a.asks(2_000, 2_000);
+        int limit = book(shard, Outcome.YES).asks().get(0).limitToTake();
+
+        long order = shard.submit(TestOrders.terms(Side.BUY, 2_000, limit, TimeInForce.IOC));
+        for (int ms = 0; ms < 5_000; ms++) {
+            a.tick();
+            shard.waitMillis(1);
+        }
+
+        assertThat(shard.order(order).filled())
+                .as("filled at %d in %d children", limit, shard.a.orders.size())
+                .isEqualTo(2_000_00);
+    }
+
     private static MergedBook book(TestShard shard, Outcome outcome) {
         return book(shard, outcome, new TakingLimits());
     }

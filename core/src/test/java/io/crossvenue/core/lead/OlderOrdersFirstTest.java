@@ -116,6 +116,7 @@ class OlderOrdersFirstTest {
         shard.b.shows(true, 4_900, 10);
         shard.change(new DeskChange.SetLimits("", new Limits(0, 0, 0, 0, 2_000, 2)));
         rest(terms(BUY, 1_000, 5_100, GTC));
+        shard.change(new DeskChange.SetLimits("", new Limits(0, 0, 0, 0, 2_000, 500)));
         rest(terms(BUY, 10, 5_100, GTC));
 
         shard.b.asks(5_000, 1_000);

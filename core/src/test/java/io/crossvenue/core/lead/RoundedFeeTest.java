@@ -20,11 +20,12 @@ import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
 import io.crossvenue.core.plan.Quote;
 import io.crossvenue.core.venue.VenueOrder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** At 0.82 the fee is a cent each for a fill of up to 19. For one of 20 it breaks a limit of 0.8097. */
 class RoundedFeeTest {
@@ -90,8 +91,8 @@ class RoundedFeeTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"GTC, 40, 0", "IOC, 40, 0", "GTC, 98, 0", "IOC, 98, 0", "GTC, 102, 200", "IOC, 102, 200"})
-    void underACapOnChildrenTheyAreTakenOnlyIfHalfOfItIsEnough(TimeInForce timeInForce, int cap, long filled) {
+    @CsvSource({"GTC, 40, 128", "IOC, 40, 128", "GTC, 98, 196", "IOC, 98, 196", "GTC, 102, 200", "IOC, 102, 200"})
+    void theyStopShortOfACapOnChildren(TimeInForce timeInForce, int cap, long filled) {
         shard.change(new DeskChange.SetLimits("", new Limits(0, 0, 0, 0, 2_000, cap)));
         shard.a.shows(true, 8_000, 10_000);
         long order = shard.submit(TestOrders.on("A", TestOrders.terms(Side.SELL, 200, 7_887, timeInForce)));
@@ -103,9 +104,6 @@ class RoundedFeeTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A pause holds back every standing order on its venue",
-            withExceptions = MultipleFailuresError.class)
     void aColleaguesLongRunOfThemHoldsNoOtherOrderBack() {
         shard.change(new DeskChange.SetLimits("", new Limits(0, 0, 0, 0, 2_000, 0)));
         shard.a.shows(true, 8_000, 10_000);
@@ -119,9 +117,6 @@ class RoundedFeeTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "An order that needs over half of the cap takes none",
-            withExceptions = MultipleFailuresError.class)
     void underACapOnChildrenALargerOrderFillsNoLess() {
         shard.change(new DeskChange.SetLimits("", new Limits(0, 0, 0, 0, 2_000, 100)));
         shard.a.shows(true, 8_000, 10_000);
@@ -166,6 +161,57 @@ class RoundedFeeTest {
         shard.waitMillis(5);
 
         assertThat(shard.a.cancels).hasSize(cancels);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"GTC, 10, false", "IOC, 40, false", "GTC, 100, false", "GTC, 0, true"})
+    void noOrderFillsLessThanASmallerOne(TimeInForce timeInForce, int cap, boolean afterALongRun) {
+        List<Long> filled = new ArrayList<>();
+        for (int size = 29; size <= 225; size += 4) {
+            filled.add(new RoundedFeeTest().filledOf(size - 1, timeInForce, cap, afterALongRun));
+            filled.add(new RoundedFeeTest().filledOf(size, timeInForce, cap, afterALongRun));
+        }
+
+        assertThat(filled).isSorted().doesNotContain(0L);
+    }
+
+    /** At 0.20 too, the fee is a cent each for a fill of up to 4. */
+    @ParameterizedTest
+    @CsvSource({"IOC", "GTC"})
+    void theyLeaveAVenuesMessagesToOtherOrders(TimeInForce timeInForce) {
+        shard.change(new DeskChange.SetLimits("", new Limits(0, 0, 0, 0, 2_000, 0)));
+        shard.change(new DeskChange.PutVenues(
+                List.of(new VenueTerms("A", Finality.ORDERED, 100, 27, 0, Fees.quadratic(69_500, Rounding.HALF_UP)))));
+        ModelVenue a = new ModelVenue(shard.a, shard, new Random(1), 10_000);
+        a.asks.put(2_000, 100_000L);
+        List<Long> tight = new ArrayList<>();
+        List<Long> plain = new ArrayList<>();
+
+        for (int ms = 0; ms < 3_000; ms++) {
+            for (int i = 0; ms == 100 && i < 4; i++) {
+                tight.add(shard.submit(TestOrders.on("A", TestOrders.terms(Side.BUY, 5_000, 2_113, timeInForce))));
+            }
+            if (ms >= 1_000 && ms % 250 == 0) {
+                plain.add(shard.submit(TestOrders.terms(Side.BUY, 100, 2_500, TimeInForce.IOC)));
+            }
+            a.tick();
+            shard.waitMillis(1);
+        }
+
+        assertThat(plain).map(order -> shard.order(order).status()).containsOnly(Status.FILLED);
+        assertThat(shard.order(tight.get(0)).filled()).isGreaterThan(40_00);
+    }
+
+    private long filledOf(long size, TimeInForce timeInForce, int cap, boolean afterALongRun) {
+        shard.change(new DeskChange.SetLimits("", new Limits(0, 0, 0, 0, 2_000, cap)));
+        shard.a.shows(true, 8_000, 10_000);
+        if (afterALongRun) {
+            shard.submit(TestOrders.on("A", TestOrders.terms(Side.SELL, 1_400, 7_887, TimeInForce.GTC)));
+            fillEveryBite();
+        }
+        long order = shard.submit(TestOrders.on("A", TestOrders.terms(Side.SELL, size, 7_887, timeInForce)));
+        fillEveryBite();
+        return shard.order(order).filled();
     }
 
     /** At 0.80 the fee is a cent each for a fill of up to 4. */

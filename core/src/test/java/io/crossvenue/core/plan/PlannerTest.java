@@ -162,8 +162,7 @@ class PlannerTest {
             Optional.ofNullable(Offer.of(
                             market.books("C").get(v),
                             ListingRules.of(venue, ListingTerms.NONE, 0),
-                            new Offer.Want(
-                                    terms, terms.size(), terms.yesSide() == Side.BUY ? 9_999 : 1, Long.MAX_VALUE),
+                            new Offer.Want(terms, terms.size(), terms.yesSide() == Side.BUY ? 9_999 : 1, 0),
                             (price, shown) -> shown))
                     .ifPresent(offers::add);
         }

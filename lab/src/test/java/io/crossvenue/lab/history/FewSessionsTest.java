@@ -240,6 +240,42 @@ class FewSessionsTest {
                         assertThat(alert.text()).contains("alder serves other shards", "3 of 3 order sessions"));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aShardThatTradesGetsItsSessionBackAfterOneTurnThoughItsLeaderChanges(boolean crashes) {
+        Routers routers = Routers.withBirch(1, 2);
+        OrderKey idle = oneOnEachOfTwoShards().get(1);
+        routers.ask(front -> front.submit(idle, Routers.buy(1)));
+        routers.await(() -> hasEnded(routers, idle));
+        routers.trade("first", 1);
+        leaveOneSession(routers);
+        routers.runFor(15_000);
+        int shard = OrderIds.shardOfContract("C0", 2);
+        StringBuilder venues = new StringBuilder();
+
+        for (int second = 0; second < 80; second++) {
+            venues.append(routers.trade("buy " + second, 1).fills().get(0).venue(), 0, 1);
+            if (venues.indexOf("b") == second) {
+                Routers.Node leader = routers.nodes.stream()
+                        .filter(node -> routers.result(node.router.localReplicas())
+                                .get(shard)
+                                .status()
+                                .role()
+                                .equals("leader"))
+                        .findFirst()
+                        .orElseThrow();
+                if (crashes) {
+                    leader.host.kill();
+                } else {
+                    leader.router.handOver();
+                }
+            }
+            routers.runFor(1_000);
+        }
+
+        assertThat(venues).contains("ab", "ba").doesNotContain("b".repeat(12));
+    }
+
     private static List<OrderKey> oneOnEachOfTwoShards() {
         return List.of(Routers.key("o"), new OrderKey(Routers.ANN.name(), Routers.onAnotherShard(2), "p"));
     }

@@ -32,6 +32,10 @@ final class SessionQueue {
         final int shard;
         final long sinceNs;
         SessionStanding standing;
+
+        /** It was trading when this wait began, which a new leader of it does not know. */
+        boolean traded;
+
         long heardNs;
         long dueNs;
         long patienceNs = PATIENCE_NS;
@@ -41,6 +45,10 @@ final class SessionQueue {
             sinceNs = nowNs - (standing.loggedOn() ? 0 : standing.ageNs());
             this.standing = standing;
             dueNs = nowNs + PATIENCE_NS;
+        }
+
+        Need need() {
+            return traded && standing.need() == Need.NEWS ? Need.CHILDREN : standing.need();
         }
     }
 
@@ -59,6 +67,7 @@ final class SessionQueue {
             places.put(shard, place);
         }
         place.standing = standing;
+        place.traded |= standing.waits() && standing.need() == Need.CHILDREN;
         place.heardNs = nowNs;
         if (standing.loggedOn()) {
             sawSession(standing.ageNs());
@@ -120,8 +129,7 @@ final class SessionQueue {
     int next(Need least) {
         long nowNs = time.nowNs();
         return current()
-                .filter(place ->
-                        place.standing.waits() && (place.standing.need().compareTo(least) >= 0 || dueForNews(place)))
+                .filter(place -> place.standing.waits() && (place.need().compareTo(least) >= 0 || dueForNews(place)))
                 .filter(place -> nowNs - place.dueNs >= 0)
                 .max(Comparator.<Place, Need>comparing(this::rank).thenComparingLong(place -> nowNs - place.dueNs))
                 .map(place -> place.shard)
@@ -130,7 +138,7 @@ final class SessionQueue {
 
     /** Cancels go before news, but not twice in a row, or busy shards would keep the sessions among themselves. */
     private Need rank(Place place) {
-        return onlyListens(place) && !lastLoanWasForNews && dueForNews(place) ? Need.ANSWER : place.standing.need();
+        return onlyListens(place) && !lastLoanWasForNews && dueForNews(place) ? Need.ANSWER : place.need();
     }
 
     private static boolean onlyListens(Place place) {

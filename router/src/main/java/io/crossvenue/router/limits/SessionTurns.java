@@ -129,7 +129,7 @@ public final class SessionTurns {
         }
         boolean killed =
                 ledger.desk().venueKilled(venue) || ledger.desk().kills().contains(Kill.DESK);
-        boolean trading = gateway.childrenSent() > 0 && !killed;
+        boolean trading = (gateway.childrenSent() > 0 || gateway.missedAnOrder()) && !killed;
         if (trading || gateway.mayHaveChildren()) {
             return Need.CHILDREN;
         }

@@ -223,10 +223,7 @@ final class Offers {
         OwnBook ours = liquidity.current(book);
         Offer.FreeSize free = (price, shown) -> ours.freeSize(terms.yesSide(), price, shown);
         Offer.Want want = new Offer.Want(
-                terms,
-                size,
-                anyPrice(terms.yesSide()),
-                liquidity.crumbs.most(book, order.key().trader(), terms, order));
+                terms, size, anyPrice(terms.yesSide()), Math.min(size, liquidity.crumbs.leastBite(book, order)));
         return Offer.of(book, liquidity.rules(book), want, free) != null;
     }
 
@@ -237,11 +234,7 @@ final class Offers {
     }
 
     private Offer.Want want(Taker taker, Book book, int reach) {
-        return new Offer.Want(
-                taker.terms(),
-                taker.size(),
-                reach,
-                liquidity.crumbs.most(book, taker.trader(), taker.terms(), taker.order()));
+        return new Offer.Want(taker.terms(), taker.size(), reach, liquidity.crumbs.leastBite(book, taker.order()));
     }
 
     private Offer.FreeSize free(Taker taker, Book book, boolean withDoubts) {

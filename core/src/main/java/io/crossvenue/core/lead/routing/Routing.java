@@ -132,6 +132,9 @@ public final class Routing implements Decisions.Decider {
     /** Decides for an order that has just been submitted, which always gets one round. */
     public void arrive(long number, TakingPlan surveyed) {
         OrderWork work = scheduler.workOf(proposals.order(number));
+        liquidity
+                .books(proposals.order(number))
+                .forEach(book -> liquidity.gateway(book).orderArrived());
         caps.arrived(proposals.order(number));
         refills.arrived(proposals.order(number), work);
         work.arrival = surveyed;

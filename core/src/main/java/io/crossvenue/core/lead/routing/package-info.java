@@ -17,9 +17,10 @@
  *
  * <p>The limit must hold for the smallest fill, at the child's price and at any better one, on or off the tick. Where
  * only a smaller child keeps the limit, a level is taken in several, one after another. A quote shows only the first of
- * them. Over 32 children of under 16 contracts each are crumbs. A shard's standing orders send a venue 250 crumbs in a
- * run, or 50 a second, and otherwise rest for 5 s. Under a cap on children, an order takes crumbs only if half of
- * what is left of the cap is enough.
+ * them. Such children of under 16 contracts are crumbs. After an order's first child, they get only the messages
+ * that other children leave. A shard's standing orders send a venue 250 crumbs in a run, or 50 a second. For
+ * the next 5 s each stops at 50 of its own, and rests. Under a cap on children, crumbs stop at half of the cap, or at 32
+ * children if that is more and leaves two.
  *
  * <p>When no free size is left, an {@code ioc} order routes what its children give back, and waits for the size that it
  * took to return. If it can expect to win as much as seven of the desk's usual orders, it waits 500 ms, or ten round
