@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.Stream;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x500.X500Name;
@@ -82,6 +83,29 @@ final class Authority {
         return new Authority(
                 parse(from.authority(), X509CertificateHolder.class),
                 new JcaPEMKeyConverter().getPrivateKey(parse(from.key(Credentials.AUTHORITY), PrivateKeyInfo.class)));
+    }
+
+    /** Clients would refuse the whole of a certificate that names a host outside the authority's domains. */
+    void requireInDomains(Stream<String> hosts) {
+        Extension constraints = certificate.getExtension(Extension.nameConstraints);
+        if (constraints == null) {
+            return;
+        }
+        List<String> domains = Stream.of(NameConstraints.getInstance(constraints.getParsedValue())
+                        .getPermittedSubtrees())
+                .map(subtree -> subtree.getBase().getName().toString().toLowerCase(Locale.ROOT))
+                .toList();
+        List<String> outside = hosts.filter(host -> !IPAddress.isValid(bare(host)))
+                .filter(host -> domains.stream()
+                        .noneMatch(domain -> ("." + host.toLowerCase(Locale.ROOT)).endsWith("." + domain)))
+                .distinct()
+                .toList();
+        if (!outside.isEmpty()) {
+            throw new IllegalStateException(
+                    "nothing was renewed: the cluster's authority can vouch only for IP addresses and for names in "
+                            + domains + ", and not for " + outside
+                            + ". Use such a name, or give the router a 'certificate' of your own");
+        }
     }
 
     Pem own() throws IOException {

@@ -113,7 +113,13 @@ public final class ClusterInit {
     /** Issues every certificate again, for the addresses now in the file. The old ones stay valid, and data untouched. */
     public void renew() {
         try {
-            issueAll(Authority.read(credentials()));
+            Authority authority = Authority.read(credentials());
+            authority.requireInDomains(Stream.concat(
+                    config.routers().stream().flatMap(router -> router.hosts().stream()),
+                    config.venues().values().stream()
+                            .filter(venue -> venue.authority() == null)
+                            .flatMap(ClusterInit::hosts)));
+            issueAll(authority);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         } catch (GeneralSecurityException e) {

@@ -33,6 +33,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ClusterInitTest {
@@ -216,6 +217,34 @@ class ClusterInitTest {
             assertThat(letsIn.apply(new Tls(issued.authority(), stranger.certificate(), stranger.key(), true)))
                     .isFalse();
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "r1.Desk.example,true",
+        "desk.example,true",
+        "192.0.2.7,true",
+        "r0.other.example,false",
+        "r0.mydesk.example,false"
+    })
+    void aRenewalRefusesANameThatClientsWouldAndThenWritesNothing(String name, boolean allowed) throws IOException {
+        String yaml = """
+                routers: [{peer: "r0.desk.example:1", http: "r0.desk.example:2", fix: "r0.desk.example:3", dataDir: data, names: []}]
+                venues: {alder: {orders: "127.0.0.1:4", feed: "127.0.0.1:5", finality: ordered, fee: {}}}
+                tls: true
+                """;
+        new ClusterInit(config(yaml), folder.resolve("made")).create();
+        ClusterInit renamed = new ClusterInit(config(yaml.replace("[]", "[" + name + "]")), folder.resolve("made"));
+        Path certificate = renamed.credentials().certificate("router-0");
+        String before = Files.readString(certificate);
+
+        if (allowed) {
+            renamed.renew();
+        } else {
+            assertThatThrownBy(renamed::renew).hasMessageContaining(name);
+        }
+
+        assertThat(Files.readString(certificate).equals(before)).isNotEqualTo(allowed);
     }
 
     @Test

@@ -29,8 +29,8 @@ public interface Disk {
 
     void syncFolder(Path folder);
 
-    /** Makes durable what another program left here: a file or a whole folder, and its name. It may be missing. */
-    void syncTree(Path path);
+    /** Makes durable what another program left here: a file or a whole folder, and its name. It may be missing, and the folder's entries with these names are left out. */
+    void syncTree(Path path, String... except);
 
     /** A claim on a file, which lasts until it is closed or the process ends. */
     interface Lock extends AutoCloseable {

@@ -106,6 +106,16 @@ public record Placement(Lineage lineage, List<Member> routers, List<ShardPlaceme
         return shard(shard).routers();
     }
 
+    /** The shards that a router is to get count too. */
+    public int mostShardsOnARouter() {
+        return IntStream.range(0, routers.size())
+                .map(router -> (int) shards.stream()
+                        .filter(shard -> shard.routers().contains(router) || shard.expects(router))
+                        .count())
+                .max()
+                .orElseThrow();
+    }
+
     /** The other replicas, as one of them sees it. A router that has no replica has none. */
     public List<Integer> peersOf(int shard, int router) {
         return replicasOf(shard).contains(router) ? without(replicasOf(shard), router) : List.of();

@@ -9,11 +9,18 @@ package io.crossvenue.replication;
  * @param waitingFor what keeps it from being ready, for an operator; empty if nothing does
  */
 public record ReplicaStatus(String role, long term, int leader, long appliedIndex, boolean ready, String waitingFor) {
-    /** What a leader waits for while it has not heard a majority lately, and has not yet stepped down. */
+    /** What a leader waits for while it has not heard a majority lately, or can commit nothing. A cause may follow. */
     public static final String SILENT_MAJORITY = "an answer from a majority";
 
+    /** How the words for a full, failing or hung disk begin. */
+    public static final String OWN_DISK = "the disk";
+
     public boolean lacksMajority() {
-        return waitingFor.equals(SILENT_MAJORITY);
+        return waitingFor.startsWith(SILENT_MAJORITY);
+    }
+
+    public boolean waitsForItsDisk() {
+        return waitingFor.startsWith(OWN_DISK);
     }
 
     /** Whether it is reading or copying its log, and lacks nothing that an operator could supply. */

@@ -11,6 +11,9 @@ import io.crossvenue.replication.peer.PeerPort;
 import io.crossvenue.virtual.Machine;
 import io.crossvenue.virtual.VirtualHost;
 import io.crossvenue.virtual.World;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -53,6 +57,27 @@ public final class Cluster {
         final Map<Integer, HashChain> ledgers = new TreeMap<>();
         VirtualHost host;
         Replication replication;
+        boolean filesHang;
+
+        Host withHangingFiles() {
+            InvocationHandler calls = (proxy, method, arguments) -> {
+                Object result;
+                try {
+                    result = method.invoke(host, arguments);
+                } catch (InvocationTargetException e) {
+                    throw e.getCause();
+                }
+                if (!method.getName().equals("newWorker") || !arguments[0].equals("files-0")) {
+                    return result;
+                }
+                return (Executor) task -> {
+                    if (!filesHang) {
+                        ((Executor) result).execute(task);
+                    }
+                };
+            };
+            return (Host) Proxy.newProxyInstance(Host.class.getClassLoader(), new Class<?>[] {Host.class}, calls);
+        }
     }
 
     Cluster(long seed, int routers, int shards, int replicas, Options options) {
@@ -188,8 +213,8 @@ public final class Cluster {
         process.host = machine.start();
         Membership membership = membership(router, machine);
         process.host.boot(() -> {
-            process.replication =
-                    new Replication(process.host, process.host.network(null), membership, DATA, WITNESSES, options);
+            process.replication = new Replication(
+                    process.withHangingFiles(), process.host.network(null), membership, DATA, WITNESSES, options);
             process.replication.whenIdentified(identity -> IntStream.range(0, referees.size())
                     .forEach(shard -> {
                         Loop loop = process.host.newLoop("shard");
@@ -309,6 +334,11 @@ public final class Cluster {
     /** Blocks the thread of the router's first shard, as a backlog would. Its other threads run on. */
     void stallShard(int router, Duration time) {
         ledger(router).onLoop(() -> world.block(time));
+    }
+
+    /** From now on, this process finishes no work on the first shard's files, except for appending to its log. */
+    void hangFiles(int router) {
+        run(router).filesHang = true;
     }
 
     private boolean isReady(Run process) {

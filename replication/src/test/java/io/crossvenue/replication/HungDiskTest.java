@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crossvenue.virtual.Delay;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A disk takes a minute for a sync, and reports no error. */
 class HungDiskTest {
@@ -44,6 +46,56 @@ class HungDiskTest {
 
         assertThat(cluster.status(0).role()).isEqualTo("leader");
         assertThat(cluster.status(0).term()).isEqualTo(term);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLeaderThatCanCommitNothingHasNoMajorityAndNamesTheCause(boolean ownDisk) {
+        Cluster cluster = Cluster.running(3).warm();
+        int leader = cluster.leader();
+        int hung = cluster.follower(1);
+        cluster.host(cluster.follower(2)).kill();
+        if (ownDisk) {
+            cluster = Cluster.running(1).warm();
+            leader = 0;
+            hung = 0;
+        }
+
+        hang(cluster, hung);
+
+        assertThat(cluster.status(leader).ready()).isFalse();
+        assertThat(cluster.status(leader).lacksMajority()).isTrue();
+        assertThat(cluster.status(leader).waitingFor()).contains(ownDisk ? "the disk" : "router " + hung);
+        cluster.machine(hung).disk().setSyncDelay(null);
+        cluster.world.runFor(Duration.ofSeconds(120));
+        cluster.commit(10).awaitReady();
+    }
+
+    @Test
+    void aFollowerDoesNotWaitForASnapshotFromAHungDisk() {
+        Cluster cluster = Cluster.running(3).warm();
+        int hung = cluster.leader();
+        int behind = cluster.follower(1);
+        cluster.host(behind).kill();
+        cluster.commit(500);
+        cluster.hangFiles(hung);
+
+        cluster.start(behind);
+        cluster.await(() -> cluster.status(behind).waitingFor().startsWith("a snapshot"));
+        hang(cluster, hung);
+
+        assertThat(cluster.commit(10).leader()).isNotEqualTo(hung);
+    }
+
+    @Test
+    void aReplicaWhoseSnapshotsHangWhileItsLogWorksIsNotReady() {
+        Cluster cluster = Cluster.running(3).warm();
+        int hung = cluster.leader();
+        cluster.hangFiles(hung);
+
+        cluster.commit(500).world.runFor(Duration.ofSeconds(61));
+
+        assertThat(cluster.status(hung).waitingFor()).startsWith("the disk");
     }
 
     private static void hang(Cluster cluster, int router) {

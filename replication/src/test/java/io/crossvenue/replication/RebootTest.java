@@ -1,17 +1,16 @@
 package io.crossvenue.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.replication.placement.PlacementPlanner;
+import io.crossvenue.virtual.Delay;
 import io.crossvenue.virtual.Storage;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** Router 2 of three is away, and router 1 reboots. The referee objects to any entry that is lost. */
 class RebootTest {
@@ -154,9 +153,6 @@ class RebootTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "ShardReplica.depositWitness leaves no witness while a move is asked for",
-            withExceptions = MultipleFailuresError.class)
     void aMoveThatOnlyWaitsDoesNotKeepItFromVotingAgain() {
         cluster = new Cluster(1, 4, 1, 3, Cluster.SMALL).startAll().commit(50).warm();
         cluster.host(2).kill();
@@ -167,8 +163,88 @@ class RebootTest {
         stop(1);
         reboot(1);
 
-        boolean commits = cluster.warm().commitsAnything();
-        assertSoftly(promise -> promise.assertThat(commits).isTrue());
+        assertThat(cluster.warm().commitsAnything()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    void aPeerWhoseDiskHasJustHungCountsAsAway(int hung) {
+        cluster = Cluster.running(3).warm();
+        cluster.machine(hung).disk().setSyncDelay(Delay.micros(600_000_000, 600_000_000));
+        stop(1);
+        cluster.machine(hung).powerOff();
+        reboot(1);
+
+        assertThat(cluster.warm().commitsAnything()).isTrue();
+    }
+
+    @Test
+    void aRecoveringPeerDoesNotCostItTheWitness() {
+        for (long seed = 1; seed <= 10; seed++) {
+            cluster = new Cluster(seed, 5, 1, 5, Cluster.SMALL)
+                    .startAll()
+                    .commit(50)
+                    .warm();
+            cluster.host(4).kill();
+            cluster.machine(3).powerOff();
+            cluster.warm();
+            stop(2);
+            reboot(3);
+            cluster.host(0).pause();
+            reboot(2);
+            cluster.warm().host(0).resume();
+
+            assertThat(cluster.warm().commitsAnything()).as("seed %d", seed).isTrue();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void startsOnAWrongFolderLeaveTheWitnessForOneUseOnTheRightOne(boolean empty) {
+        Storage.Image old = cluster.machine(1).disk().copy();
+        cluster.commit(10);
+        stop(1);
+        Storage.Image right = cluster.machine(1).disk().copy();
+        cluster.machine(1).powerOff();
+        for (int starts = 0; starts < 2; starts++) {
+            cluster.machine(1).disk().restore(old);
+            if (empty) {
+                cluster.machine(1).disk().erase();
+            }
+            cluster.start(1);
+            assertThat(cluster.commitsAnything()).isFalse();
+            cluster.host(1).kill();
+        }
+
+        cluster.machine(1).disk().restore(right);
+        cluster.start(1);
+        assertThat(cluster.warm().commitsAnything()).isTrue();
+
+        cluster.host(1).kill();
+        cluster.machine(1).disk().restore(right);
+        cluster.start(1);
+        assertThat(cluster.warm().commitsAnything()).isFalse();
+    }
+
+    /** The link breaks after so many events of the start, which may be between the keeper's answer and its arrival. */
+    @Test
+    void anAnswerThatIsLostIsGivenAgainButUsedOnlyOnce() {
+        for (int step = 0; step < 200; step++) {
+            cluster = running(1, Cluster.SMALL);
+            stop(1);
+            Storage.Image atTheStop = cluster.machine(1).disk().copy();
+            reboot(1);
+            int[] left = {step};
+            cluster.world.runUntil(() -> cluster.run(1).replication != null && left[0]-- <= 0, Cluster.PATIENCE);
+            cluster.run(1).replication.peers().isolate(true);
+            cluster.world.runFor(Duration.ofSeconds(3));
+            cluster.run(1).replication.peers().isolate(false);
+
+            cluster.commit(5).host(1).kill();
+            cluster.machine(1).disk().restore(atTheStop);
+            cluster.start(1);
+            assertThat(cluster.commitsAnything()).as("step %d", step).isFalse();
+        }
     }
 
     private void stop(int router) {

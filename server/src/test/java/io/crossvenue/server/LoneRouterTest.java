@@ -89,7 +89,7 @@ class LoneRouterTest {
 
         assertThat(config.httpUrl(0)).startsWith("https://");
         assertThat(CommandRun.of(vouch + " --key " + operatorKey).err()).contains("TLS", "--ca");
-        assertThat(rescueKey).doesNotExist();
+        assertThat(rescueKey).isNotEmptyFile();
         assertThat(CommandRun.of(trusting + " --key " + operatorKey).err()).contains("rescue.key");
         assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(rescueKey)))
                 .isEqualTo("rw-------");

@@ -40,6 +40,7 @@ public final class Storage {
     final NavigableMap<Path, Content> files = new TreeMap<>();
     final Set<Path> folders = new TreeSet<>();
     boolean full;
+    boolean failing;
 
     private final World world;
     private final Map<Path, Content> syncedFiles = new TreeMap<>();
@@ -118,14 +119,19 @@ public final class Storage {
         Objects.requireNonNull(files.get(file)).unreadable = unreadable;
     }
 
-    /** Whether it is full, or has been slowed. */
+    /** Whether it is full or failing, or has been slowed. */
     public boolean impaired() {
-        return full || slowSync != null;
+        return full || failing || slowSync != null;
     }
 
     /** While the disk is full, no file can be created or grow. */
     public void setFull(boolean full) {
         this.full = full;
+    }
+
+    /** While the disk fails, each change and sync is refused. Reads work. */
+    public void setFailing(boolean failing) {
+        this.failing = failing;
     }
 
     /** Null goes back to the world's conditions. */

@@ -94,11 +94,11 @@ final class VirtualDisk implements Disk {
     }
 
     @Override
-    public void syncTree(Path path) {
+    public void syncTree(Path path, String... except) {
         step(Step.SYNC);
         Path top = absolute(path);
         storage.files.forEach((file, content) -> {
-            if (file.startsWith(top)) {
+            if (file.startsWith(top) && Stream.of(except).map(top::resolve).noneMatch(file::startsWith)) {
                 content.sync();
             }
         });
@@ -116,6 +116,9 @@ final class VirtualDisk implements Disk {
 
     private void step(Step step) {
         process.step(step, process.machine());
+        if (storage.failing) {
+            throw new UncheckedIOException(new IOException("Input/output error"));
+        }
     }
 
     private void checkExists(Path path) {

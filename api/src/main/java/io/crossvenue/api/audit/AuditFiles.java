@@ -43,6 +43,7 @@ public final class AuditFiles implements AuditTrail, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(AuditFiles.class);
     private static final long WRITE_EVERY_MILLIS = 50;
     private static final int WRITES_FOR_A_SYNC = 20;
+    private static final long HUNG_NS = TimeUnit.SECONDS.toNanos(5);
     private static final String STOP_ENDING = "\"event\":\"stop\"}\n";
 
     private final AuditFolder folder;
@@ -64,6 +65,7 @@ public final class AuditFiles implements AuditTrail, AutoCloseable {
     private boolean started;
     private boolean unsynced;
     private volatile boolean failing;
+    private volatile long progressedAtNs = System.nanoTime();
     private long turns;
 
     private record Gap(long lines, long fromMicros, long toMicros) {
@@ -111,9 +113,9 @@ public final class AuditFiles implements AuditTrail, AutoCloseable {
         });
     }
 
-    /** Whether its last write failed, or found no room. */
+    /** Whether its last write failed, found no room, or has not returned for seconds. */
     public boolean failing() {
-        return failing;
+        return failing || System.nanoTime() - progressedAtNs >= HUNG_NS;
     }
 
     @Override
@@ -178,6 +180,7 @@ public final class AuditFiles implements AuditTrail, AutoCloseable {
             }
             failing = true;
         }
+        progressedAtNs = System.nanoTime();
         // It is opened afresh each second, in case an operator has moved it away.
         if (syncs || failing) {
             closeFile();

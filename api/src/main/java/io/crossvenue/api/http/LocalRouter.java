@@ -35,8 +35,13 @@ public interface LocalRouter {
 
     CompletableFuture<List<Front.ReplicaView>> replicas();
 
-    /** The first call makes a key, and saves it in the data folder as {@link #RESCUE_KEY_FILE}. */
+    /** Of the key that this process keeps in its data folder as {@link #RESCUE_KEY_FILE}. */
     String rescueKeyHash();
+
+    /** Why that file cannot be written, or empty. */
+    default String rescueKeyTrouble() {
+        return "";
+    }
 
     /** Makes the key if need be, and returns the options with which a command on this machine would use it. */
     String rescueOptions();

@@ -32,8 +32,6 @@ import org.slf4j.LoggerFactory;
 final class RequestGate implements Handler<RoutingContext> {
     private static final Logger LOG = LoggerFactory.getLogger(RequestGate.class);
 
-    private static final String USE_RESCUE_KEY =
-            "use the key that this router has just written to " + LocalRouter.RESCUE_KEY_FILE + " in its data folder";
     private static final int MIB = 1 << 20;
     /** A full batch of cancels is smaller, so it is never turned away. */
     private static final int UNCHARGED_BODY_BYTES = 8 << 10;
@@ -68,6 +66,14 @@ final class RequestGate implements Handler<RoutingContext> {
         } catch (RuntimeException e) {
             passage.fail(e);
         }
+    }
+
+    private String useRescueKey() {
+        String trouble = local.rescueKeyTrouble();
+        return "use the key in " + LocalRouter.RESCUE_KEY_FILE + " in this router's data folder"
+                + (trouble.isEmpty()
+                        ? ""
+                        : ". That file cannot be written, so first make room on the disk or repair it: " + trouble);
     }
 
     /** One request on its way through. */
@@ -189,11 +195,11 @@ final class RequestGate implements Handler<RoutingContext> {
         private Problem wrongKey() {
             boolean rescuable = operation.access() == Operation.Access.KEY_ISSUER;
             return new Problem(
-                    HttpCode.BAD_KEY, WRONG_KEY + (rescuable ? "; if no operator has a key, " + USE_RESCUE_KEY : ""));
+                    HttpCode.BAD_KEY, WRONG_KEY + (rescuable ? "; if no operator has a key, " + useRescueKey() : ""));
         }
 
         private Problem unconfirmed() {
-            return new Problem(HttpCode.BAD_KEY, "no leader has confirmed this key, so " + USE_RESCUE_KEY);
+            return new Problem(HttpCode.BAD_KEY, "no leader has confirmed this key, so " + useRescueKey());
         }
 
         private Trader rescuer() {
@@ -283,7 +289,6 @@ final class RequestGate implements Handler<RoutingContext> {
                         if (operation.access() != Operation.Access.RESCUER) {
                             throw Problem.of(failure);
                         }
-                        local.rescueKeyHash();
                         throw unconfirmed();
                     })
                     .thenCompose(desk -> {
@@ -364,7 +369,7 @@ final class RequestGate implements Handler<RoutingContext> {
             Problem problem = Problem.of(failure);
             boolean rescuable =
                     stops() && problem.isOutage() && apiThread.front().anyLeaderInReach() && !usesRescueKey();
-            return (rescuable ? problem.adding(". To turn a switch on all the same, " + USE_RESCUE_KEY) : problem)
+            return (rescuable ? problem.adding(". To turn a switch on all the same, " + useRescueKey()) : problem)
                     .answer();
         }
 

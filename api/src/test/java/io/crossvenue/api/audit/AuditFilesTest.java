@@ -208,6 +208,23 @@ class AuditFilesTest {
         }
     }
 
+    @Test
+    void aDiskThatHangsCountsAsFailingUntilItAnswers() throws InterruptedException {
+        CompletableFuture<Long> freeBytes = new CompletableFuture<>();
+        try (AuditFiles trail =
+                new AuditFiles(home.resolve("audit"), home.resolve("audit.open"), clock::get, freeBytes::join)) {
+            while (!trail.failing()) {
+                Thread.sleep(10);
+            }
+            freeBytes.complete(ROOMY);
+            while (trail.failing()) {
+                Thread.sleep(10);
+            }
+        }
+
+        assertThat(file("1970-01-02")).content().contains("start");
+    }
+
     private AuditFiles open(long freeBytes) {
         return new AuditFiles(home.resolve("audit"), home.resolve("audit.open"), clock::get, () -> freeBytes);
     }

@@ -148,8 +148,8 @@ final class FileDisk implements Disk {
     }
 
     @Override
-    public void syncTree(Path path) {
-        syncReadable(path);
+    public void syncTree(Path path, String... except) {
+        syncReadable(path, except);
         Path parent = path.toAbsolutePath().getParent();
         if (parent != null && Files.isReadable(parent)) {
             force(parent);
@@ -157,9 +157,11 @@ final class FileDisk implements Disk {
     }
 
     /** Nothing can depend on what it cannot read, such as {@code lost+found}. */
-    private void syncReadable(Path path) {
+    private void syncReadable(Path path, String... except) {
         if (Files.isReadable(path) && Files.isDirectory(path)) {
-            list(path).forEach(name -> syncReadable(path.resolve(name)));
+            list(path).stream()
+                    .filter(name -> !List.of(except).contains(name))
+                    .forEach(name -> syncReadable(path.resolve(name)));
             force(path);
         } else if (Files.isReadable(path) && Files.isRegularFile(path) && !isLocked(path)) {
             force(path);

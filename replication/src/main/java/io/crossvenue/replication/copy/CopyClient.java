@@ -1,5 +1,6 @@
 package io.crossvenue.replication.copy;
 
+import io.crossvenue.platform.Loop;
 import io.crossvenue.replication.ReplicaGroup;
 import io.crossvenue.replication.format.BinaryFields;
 import io.crossvenue.replication.format.FormatException;
@@ -10,9 +11,12 @@ import io.crossvenue.replication.peer.Link;
 import io.crossvenue.replication.peer.PeerPort;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +24,12 @@ import org.jspecify.annotations.Nullable;
 public final class CopyClient {
     /** The longest array, which is what a peer sends it from. */
     private static final long BYTES_MAX = Integer.MAX_VALUE - 8;
+
+    private static final long TICK_NS = TimeUnit.SECONDS.toNanos(1);
+    private static final long FIRST_PATIENCE_TICKS = 4;
+
+    /** By router. It doubles each time that it runs out, since a large copy may just be slow to read. */
+    private final Map<Integer, Long> patienceTicks = new HashMap<>();
 
     private final ReplicaGroup group;
     private final PeerPort port;
@@ -33,7 +43,7 @@ public final class CopyClient {
         this.diskWorker = diskWorker;
     }
 
-    /** Tries once. The result comes on the loop, and is empty if the link broke or the bytes were damaged. */
+    /** Tries once. The result comes on the loop, and is empty if the link broke, the peer stopped sending or the bytes were damaged. */
     public void fetch(int router, boolean withLog, Consumer<Optional<ReplicaCopy>> then) {
         port.dial(router, group.service(CopyServer.SERVICE), group.loop(), new Download(withLog, then));
     }
@@ -44,6 +54,8 @@ public final class CopyClient {
         private final List<byte[]> pieces = new ArrayList<>();
         private @Nullable Link link;
         private long bytes;
+        private long idleTicks;
+        private Loop.Timer timer = () -> {};
 
         Download(boolean withLog, Consumer<Optional<ReplicaCopy>> then) {
             this.withLog = withLog;
@@ -53,15 +65,29 @@ public final class CopyClient {
         @Override
         public void opened(Link opened) {
             link = opened;
+            timer = group.loop().schedule(TICK_NS, () -> tick(opened));
             askForMore();
+        }
+
+        /** The link itself stays alive while the peer waits for its disk. */
+        private void tick(Link open) {
+            long patience = patienceTicks.getOrDefault(open.router(), FIRST_PATIENCE_TICKS);
+            if (++idleTicks < patience) {
+                timer = group.loop().schedule(TICK_NS, () -> tick(open));
+            } else {
+                patienceTicks.put(open.router(), 2 * patience);
+                open.close();
+            }
         }
 
         @Override
         public void received(byte[] piece) {
+            idleTicks = 0;
             bytes += piece.length - 1;
             pieces.add(piece);
             if (BinaryFields.flag(ByteBuffer.wrap(piece)) || bytes > BYTES_MAX) {
-                Objects.requireNonNull(link).close();
+                patienceTicks.remove(Objects.requireNonNull(link).router());
+                link.close();
             } else {
                 askForMore();
             }
@@ -69,6 +95,7 @@ public final class CopyClient {
 
         @Override
         public void closed() {
+            timer.cancel();
             diskWorker.get(this::assemble, then);
         }
 

@@ -19,7 +19,7 @@ public final class CopyServer implements Link.Handler {
 
     private final LogFolder folder;
     private final DiskWorker diskWorker;
-    private @Nullable Link link;
+    private volatile @Nullable Link link;
     private @Nullable ByteBuffer rest;
     private boolean asked;
 
@@ -46,7 +46,7 @@ public final class CopyServer implements Link.Handler {
             sendPiece();
         } else {
             asked = true;
-            diskWorker.get(() -> folder.format().encode(folder.copy(withLog)), bytes -> {
+            diskWorker.get(() -> link == null ? new byte[0] : folder.format().encode(folder.copy(withLog)), bytes -> {
                 rest = ByteBuffer.wrap(bytes);
                 sendPiece();
             });

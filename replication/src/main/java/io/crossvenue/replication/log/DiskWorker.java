@@ -3,10 +3,12 @@ package io.crossvenue.replication.log;
 import io.crossvenue.platform.Host;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.replication.NextStep;
+import io.crossvenue.replication.ReplicaStatus;
 import io.crossvenue.replication.ReplicationEvent;
 import java.io.UncheckedIOException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -17,10 +19,15 @@ public final class DiskWorker {
     private static final Logger LOG = LoggerFactory.getLogger(DiskWorker.class);
     private static final long RETRY_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
+    /** One piece of work may be a whole snapshot. */
+    private static final long OVERDUE_NS = TimeUnit.SECONDS.toNanos(60);
+
     private final Host host;
     private final Loop loop;
     private final Executor worker;
     private int failing;
+    private final AtomicInteger unfinished = new AtomicInteger();
+    private volatile long progressedAtNs;
     private String lastFailure = "";
 
     public DiskWorker(Host host, Loop loop, String name) {
@@ -47,19 +54,28 @@ public final class DiskWorker {
         return failing == 0 ? "" : NextStep.after(lastFailure, NextStep.FREE_THE_DISK);
     }
 
+    /** Whether the work in hand has taken so long that the disk may never finish it. */
+    public boolean isOverdue() {
+        return unfinished.get() > 0 && loop.nowNs() - progressedAtNs >= OVERDUE_NS;
+    }
+
     private <T> void attempt(Supplier<T> work, Consumer<T> then, boolean again) {
+        if (unfinished.get() == 0) {
+            progressedAtNs = loop.nowNs();
+        }
+        unfinished.incrementAndGet();
         worker.execute(() -> {
             try {
                 T result = work.get();
-                loop.execute(() -> {
+                report(() -> {
                     if (again && --failing == 0) {
                         LOG.info("The disk works again");
                     }
                     then.accept(result);
                 });
             } catch (UncheckedIOException e) {
-                loop.execute(() -> {
-                    lastFailure = "the disk: " + e.getMessage();
+                report(() -> {
+                    lastFailure = ReplicaStatus.OWN_DISK + ": " + e.getMessage();
                     if (!again && failing++ == 0) {
                         host.count(ReplicationEvent.DISK_FAILED);
                         LOG.error("Waiting for {}", lastFailure);
@@ -67,6 +83,14 @@ public final class DiskWorker {
                     loop.schedule(RETRY_NS, () -> attempt(work, then, true));
                 });
             }
+        });
+    }
+
+    private void report(Runnable outcome) {
+        loop.execute(() -> {
+            progressedAtNs = loop.nowNs();
+            unfinished.decrementAndGet();
+            outcome.run();
         });
     }
 }

@@ -107,6 +107,12 @@ public final class DurableLog implements AutoCloseable {
         }
     }
 
+    /** Runs the task after a new write, which shows that the disk works now. */
+    public void afterAWrite(Runnable task) {
+        unsent();
+        whenDurable(task);
+    }
+
     public boolean isDurable() {
         return unsent == null && synced.batches() == batchesSent;
     }

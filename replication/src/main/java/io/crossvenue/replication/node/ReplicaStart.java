@@ -217,10 +217,12 @@ final class ReplicaStart {
     }
 
     private void witnessReturned(Witness.Testimony testimony, StoredLog stored) {
-        if (recovery != null
-                && !recovery.hasSpoken()
-                && !witness.isLasting()
-                && testimony.vouchesFor(stored, group.rank())) {
+        if (recovery == null || recovery.hasPromised() || witness.isLasting()) {
+            return;
+        }
+        if (!testimony.vouchesFor(stored, group.rank())) {
+            deposits.hold(testimony); // The right volume may yet be mounted.
+        } else {
             LOG.info("Shard {}: a peer has kept its witness, which vouches for its disk", group.shard());
             group.count(ReplicationEvent.WITNESS_RETURNED);
             attempt.incrementAndGet();

@@ -51,6 +51,9 @@ import org.slf4j.LoggerFactory;
 
 /** One router's part in the cluster's replication: its data folder, its peer port and its replicas. */
 public final class Replication implements AutoCloseable {
+    /** It is in the data folder, but may be a link to another disk, whose failure must stop nothing. */
+    public static final String AUDIT_FOLDER = "audit";
+
     private static final Logger LOG = LoggerFactory.getLogger(Replication.class);
 
     private final Host host;
@@ -105,7 +108,7 @@ public final class Replication implements AutoCloseable {
                 portLoop, port, membership.self(), gone -> replicas.forEach(replica -> replica.vouchSoon(gone)));
         try {
             // An operator may just have copied the folder here, and a vote must not rest on the page cache.
-            host.disk().syncTree(dataDir);
+            host.disk().syncTree(dataDir, AUDIT_FOLDER);
             folder.readPlacement().ifPresent(port.placement()::set);
             folder.openIdentity(portLoop.wallMicros(), this::write)
                     .ifPresentOrElse(

@@ -20,6 +20,7 @@ import io.crossvenue.replication.raft.RaftReplica;
 import io.crossvenue.replication.recovery.Bequests;
 import io.crossvenue.replication.recovery.DurableState;
 import io.crossvenue.replication.recovery.Heir;
+import io.crossvenue.replication.recovery.KeeperSearch;
 import io.crossvenue.replication.recovery.Recovery;
 import io.crossvenue.replication.recovery.RecoveryRequest;
 import io.crossvenue.replication.recovery.RecoveryResponder;
@@ -87,6 +88,11 @@ final class ShardReplica implements Replica, ReplicaStart.Starting, AutoCloseabl
     void start() {
         CopyServer.serve(group, port, folder, diskWorker);
         deposits.serve();
+        KeeperSearch.serve(group, port, answer -> {
+            if (raft != null && log != null) {
+                log.afterAWrite(answer);
+            }
+        });
         start.load();
         port.placement().follow(group.loop(), placement -> place(placement.shard(group.shard())));
     }
@@ -254,15 +260,14 @@ final class ShardReplica implements Replica, ReplicaStart.Starting, AutoCloseabl
     CompletableFuture<Void> depositWitness() {
         CompletableFuture<Void> done = new CompletableFuture<>();
         group.loop()
-                .execute(() -> deposits.keeper()
-                        .filter(keeper -> raft != null && !group.placement().isMoving())
-                        .ifPresentOrElse(
-                                keeper -> {
-                                    start.stop();
-                                    leaveRaft(
-                                            () -> {}, last -> deposits.leave(keeper, last, () -> done.complete(null)));
-                                },
-                                () -> done.complete(null)));
+                .execute(() -> KeeperSearch.start(group, port, keeper -> {
+                    if (keeper.isEmpty() || raft == null || witness.isLasting()) {
+                        done.complete(null);
+                    } else {
+                        start.stop();
+                        leaveRaft(() -> {}, last -> deposits.leave(keeper.get(), last, () -> done.complete(null)));
+                    }
+                }));
         return done;
     }
 
@@ -313,10 +318,12 @@ final class ShardReplica implements Replica, ReplicaStart.Starting, AutoCloseabl
             log = null;
             Optional<Witness.Testimony> last = Optional.ofNullable(witness.read());
             witness.retire();
-            last.ifPresent(whenRetired);
+            // A life goes to an heir or to a keeper, and never to both.
             if (group.rank() < 0) {
                 bequests.leave(DurableState.of(written));
                 bequests.offerAsLeaver();
+            } else {
+                last.ifPresent(whenRetired);
             }
             start.loadAfter(onDisk);
         }));

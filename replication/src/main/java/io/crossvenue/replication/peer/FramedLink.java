@@ -67,6 +67,7 @@ final class FramedLink implements Link, Connection.Handler {
     void establish(int withRouter, @Nullable Address at) {
         router = withRouter;
         address = at;
+        silentTicks = 0;
     }
 
     void moveTo(Loop target, Connection.Handler next) {

@@ -27,6 +27,8 @@ final class Leadership {
     /** Routers that started within this of each other are equally warm, and keep their ranks. */
     private static final long TOGETHER_NS = TimeUnit.SECONDS.toNanos(3);
 
+    private static final long STUCK_NS = TimeUnit.SECONDS.toNanos(3);
+
     private final ReplicaGroup group;
     private final MicroRaftNode node;
     private final ReplicaLinks links;
@@ -46,6 +48,9 @@ final class Leadership {
     private @Nullable FollowerReplicator successor;
     private int handoverBeats;
     private long beatAtNs;
+    private long lastCommitIndex;
+    /** For how long entries have waited with no commit. It is counted in beats, so a pause of this process adds nothing. */
+    private long waitedNs;
 
     Leadership(
             ReplicaGroup group,
@@ -177,6 +182,9 @@ final class Leadership {
 
     void beat(int silentBeatsMax) {
         beatAtNs = group.loop().nowNs();
+        boolean waits = node.commitIndex() == lastCommitIndex && node.last().index() > lastCommitIndex;
+        waitedNs = waits ? waitedNs + group.beatNs() : 0;
+        lastCommitIndex = node.commitIndex();
         feeders.values().forEach(FollowerReplicator::beat);
         tellSuccessors();
         if (!makesMajority(replicator ->
@@ -198,6 +206,19 @@ final class Leadership {
     private void feed() {
         boolean ownDiskLags = node.syncedIndex() < node.commitIndex();
         pace.pump(successor != null || ownDiskLags);
+    }
+
+    /** Followers answer heartbeats even if they sync nothing, so that slow disks cause no elections. */
+    boolean isStuck() {
+        return waitedNs >= STUCK_NS && node.commitIndex() == lastCommitIndex;
+    }
+
+    /** The followers that have not synced the next entry to commit. */
+    List<Integer> laggards() {
+        return feeders.values().stream()
+                .filter(each -> each.matchIndex() <= node.commitIndex())
+                .map(FollowerReplicator::follower)
+                .toList();
     }
 
     boolean hearsMajority() {

@@ -1,5 +1,6 @@
 package io.crossvenue.replication.raft;
 
+import io.crossvenue.replication.NextStep;
 import io.crossvenue.replication.ReplicaGroup;
 import io.crossvenue.replication.ReplicaStatus;
 import io.crossvenue.replication.ReplicationEvent;
@@ -24,6 +25,7 @@ public final class RaftReplica {
     private final ReplicaGroup group;
     private final PeerPort port;
     private final DurableLog log;
+    private final DiskWorker files;
     private final StateMachine machine;
     private final Snapshots snapshots;
     private final Applier applier;
@@ -52,6 +54,7 @@ public final class RaftReplica {
         this.group = group;
         this.port = port;
         this.log = log;
+        this.files = diskWorker;
         this.machine = machine;
         this.preferredLeader = preferredLeader;
         snapshots = new Snapshots(group, folder, diskWorker, new CopyClient(group, port, folder.format(), diskWorker));
@@ -172,10 +175,14 @@ public final class RaftReplica {
     }
 
     private String raftWaitingFor() {
-        if (!log.trouble().isEmpty()) {
-            return log.trouble();
-        } else if (log.isOverdue()) {
-            return "the disk, which has not finished a write for seconds";
+        String disk = diskTrouble();
+        if (leadership != null && leadership.isStuck()) {
+            String stuck = ReplicaStatus.SILENT_MAJORITY + "; nothing has been saved for seconds";
+            return disk.isEmpty()
+                    ? NextStep.after(stuck, NextStep.followStatusOf(leadership.laggards()))
+                    : stuck + ", and it waits for " + disk;
+        } else if (!disk.isEmpty()) {
+            return disk;
         } else if (node.leader() < 0) {
             List<Integer> missing = group.others().stream()
                     .filter(router -> !links.isLinked(router))
@@ -198,6 +205,15 @@ public final class RaftReplica {
         return applied.index() < leaderCommitIndex || applied.term() < node.term() || !elections.hearsLeader()
                 ? "entries from router " + node.leader()
                 : "";
+    }
+
+    private String diskTrouble() {
+        if (!log.trouble().isEmpty()) {
+            return log.trouble();
+        }
+        return log.isOverdue() || files.isOverdue()
+                ? ReplicaStatus.OWN_DISK + ", which has not finished a write for seconds"
+                : files.trouble();
     }
 
     /** Acts as leader if the term still runs. Whatever follows from that is left to the end of the loop's turn. */

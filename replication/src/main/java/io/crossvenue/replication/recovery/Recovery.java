@@ -68,6 +68,7 @@ public final class Recovery implements RecoveryResponder.Source {
 
     private boolean abandoned;
     private boolean answered;
+    private boolean tookAClaim;
     private boolean awaitedByPeer;
     /** The serial of the loss that this recovery has declared, or 0. */
     private long declaredLoss;
@@ -122,6 +123,11 @@ public final class Recovery implements RecoveryResponder.Source {
         return claim > 0 || answered;
     }
 
+    /** Whether it has made a claim or taken one. No recovery ends on answers to a question without one. */
+    public boolean hasPromised() {
+        return claim > 0 || tookAClaim;
+    }
+
     /** Gives up, as a process that died would. Nothing is chosen afterwards. */
     public void abandon() {
         abandoned = true;
@@ -173,6 +179,7 @@ public final class Recovery implements RecoveryResponder.Source {
     @Override
     public void answer(int router, RecoveryRequest question, Consumer<DurableState> reply) {
         hardState = hardState.withGeneration(group.rankOf(router), question.claim());
+        tookAClaim |= question.claim() > 0;
         // A fellow newcomer that has claimed nothing relies on nothing, and must not cost this one its inheritance.
         if (!answered && (question.claim() > 0 || !group.placement().joining().contains(router))) {
             Heir.renounce(witness);

@@ -8,9 +8,9 @@ import java.util.List;
  * @param venues those whose feeds it has just heard
  * @param loggedOn those at which it leads, has logged on, and has not failed since
  * @param failed those to which it could not log on when it last led
- * @param archiveStalled it cannot reach its finished orders
+ * @param diskIsSick a disk of its log, snapshots or finished orders is full, failing or hung
  */
-public record VenueContact(List<String> venues, List<String> loggedOn, List<String> failed, boolean archiveStalled) {
+public record VenueContact(List<String> venues, List<String> loggedOn, List<String> failed, boolean diskIsSick) {
     public static final VenueContact NONE = new VenueContact(List.of(), List.of(), List.of(), false);
 
     /** More than a cluster has venues. */
@@ -26,10 +26,10 @@ public record VenueContact(List<String> venues, List<String> loggedOn, List<Stri
 
     /**
      * Higher is better. A logon that failed may work by now, so not hearing the venue's feed is worse.
-     * A stalled archive is worse than any contact that lets a replica trade.
+     * A sick disk is worse than any contact that lets a replica trade.
      */
     public int fitness() {
-        int sound = canTrade() && !archiveStalled ? 1 : 0;
+        int sound = canTrade() && !diskIsSick ? 1 : 0;
         return ((sound * RANK + usable()) * RANK + venues.size()) * RANK - failed.size();
     }
 

@@ -326,6 +326,7 @@ public final class Router {
     /** Makes a thread for each shard that this router has or expects. Returns those that are new. */
     private List<HeldShard> hold(Placement placement) {
         int self = context.settings().membership().self();
+        context.shardsHeld().set(placement.mostShardsOnARouter());
         List<HeldShard> added = new ArrayList<>();
         for (int number = 0; number < placement.shards().size(); number++) {
             ShardPlacement shard = placement.shard(number);

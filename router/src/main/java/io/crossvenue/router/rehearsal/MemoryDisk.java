@@ -54,7 +54,7 @@ final class MemoryDisk implements Disk {
     public void syncFolder(Path folder) {}
 
     @Override
-    public void syncTree(Path path) {}
+    public void syncTree(Path path, String... except) {}
 
     private Stream<Path> under(Path path) {
         return files.keySet().stream().filter(file -> file.startsWith(path));

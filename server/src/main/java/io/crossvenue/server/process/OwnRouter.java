@@ -1,7 +1,6 @@
 package io.crossvenue.server.process;
 
 import io.crossvenue.api.http.LocalRouter;
-import io.crossvenue.config.Keys;
 import io.crossvenue.config.RouterConfig;
 import io.crossvenue.core.venue.Guarantees;
 import io.crossvenue.platform.LinkQuality;
@@ -16,11 +15,7 @@ import io.crossvenue.router.RouterSettings;
 import io.crossvenue.router.front.Front;
 import io.crossvenue.router.node.Router;
 import io.crossvenue.router.venues.PullReport;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -38,7 +33,7 @@ final class OwnRouter implements LocalRouter, LocalRouter.FaultHooks {
     private final RealHost host;
     private final List<RouterSettings.VenueEndpoint> venues;
 
-    private @Nullable String rescueKey;
+    private final RescueKey rescueKey;
 
     OwnRouter(RouterConfig config, int id, Router router, RealHost host, List<RouterSettings.VenueEndpoint> venues) {
 
@@ -47,6 +42,7 @@ final class OwnRouter implements LocalRouter, LocalRouter.FaultHooks {
         this.router = router;
         this.host = host;
         this.venues = venues;
+        rescueKey = new RescueKey(config.dataDir(id));
     }
 
     @Override
@@ -80,25 +76,18 @@ final class OwnRouter implements LocalRouter, LocalRouter.FaultHooks {
     }
 
     @Override
-    public synchronized String rescueKeyHash() {
-        if (rescueKey == null) {
-            String key = Keys.newKey();
-            try {
-                // A temporary file is readable by its owner alone from the start.
-                Path draft =
-                        Files.writeString(Files.createTempFile(config.dataDir(id), RESCUE_KEY_FILE, null), key + "\n");
-                Files.move(draft, draft.resolveSibling(RESCUE_KEY_FILE), StandardCopyOption.ATOMIC_MOVE);
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
-            rescueKey = key;
-        }
-        return Keys.hash(rescueKey);
+    public String rescueKeyHash() {
+        return rescueKey.hash();
+    }
+
+    @Override
+    public String rescueKeyTrouble() {
+        return rescueKey.trouble();
     }
 
     @Override
     public String rescueOptions() {
-        rescueKeyHash();
+        rescueKey.trouble();
         // The desk's own certificate has an authority that only the desk knows.
         boolean issuedByInit = config.usesTls() && config.routers().get(id).certificate() == null;
         String authority = issuedByInit ? " --ca " + quoted(config.credentials().authority()) : "";

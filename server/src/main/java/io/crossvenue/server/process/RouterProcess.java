@@ -14,6 +14,7 @@ import io.crossvenue.platform.Tls;
 import io.crossvenue.platform.real.RealHost;
 import io.crossvenue.platform.real.TlsProvider;
 import io.crossvenue.replication.ReplicaStatus;
+import io.crossvenue.replication.node.Replication;
 import io.crossvenue.router.RouterSettings;
 import io.crossvenue.router.archive.OrderStore;
 import io.crossvenue.router.node.Router;
@@ -73,7 +74,7 @@ public final class RouterProcess implements AutoCloseable {
     private static void depositWitnesses(Router router, Path witnessDir) {
         if (RebootSigns.any(witnessDir)) {
             router.depositWitnesses()
-                    .completeOnTimeout(null, SECOND_NS, TimeUnit.NANOSECONDS)
+                    .completeOnTimeout(null, 2 * SECOND_NS, TimeUnit.NANOSECONDS)
                     .join();
         }
     }
@@ -108,7 +109,9 @@ public final class RouterProcess implements AutoCloseable {
         Connections connections =
                 Connections.ofThisProcess(config.membership(id).shards());
         AuditFiles audit = new AuditFiles(
-                settings.dataDir().resolve("audit"), settings.dataDir().resolve("audit.open"), router::clockMicros);
+                settings.dataDir().resolve(Replication.AUDIT_FOLDER),
+                settings.dataDir().resolve("audit.open"),
+                router::clockMicros);
         stops.push(audit::close);
         metrics.gauge("audit.failing", "1 while the audit trail cannot be written", () -> audit.failing() ? 1 : 0);
         HttpApi http = new HttpApi(

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -28,5 +29,24 @@ class OwnRouterTest {
 
         assertThat(options).contains("--url https://", "--key-file");
         assertThat(options.contains("--ca ")).isNotEqualTo(desksOwn);
+    }
+
+    @Test
+    void theRescueKeyIsSavedAtTheStartOrElseAsSoonAsItCanBe(@TempDir Path folder) throws IOException {
+        RouterConfig config = RouterConfig.read(Files.writeString(folder.resolve("cluster.yaml"), """
+                routers: [{peer: "127.0.0.1:1", http: "127.0.0.1:2", fix: "127.0.0.1:3", dataDir: data}]
+                venues: {alder: {orders: "127.0.0.1:4", feed: "127.0.0.1:5", finality: ordered, fee: {}}}
+                """));
+        Path saved = folder.resolve("data/rescue.key");
+        OwnRouter unlucky = new OwnRouter(config, 0, null, null, List.of());
+        assertThat(unlucky.rescueKeyHash()).isNotEmpty();
+        assertThat(unlucky.rescueKeyTrouble()).contains("rescue.key");
+
+        Files.createDirectory(folder.resolve("data"));
+        assertThat(unlucky.rescueKeyTrouble()).isEmpty();
+        Files.delete(saved);
+
+        new OwnRouter(config, 0, null, null, List.of());
+        assertThat(saved).isNotEmptyFile();
     }
 }

@@ -7,7 +7,6 @@ import io.crossvenue.core.ledger.OrderWeight;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.position.Positions;
-import io.crossvenue.replication.Membership;
 
 /**
  * The bytes of heap that one shard's orders may take. Past it a leader refuses new orders and amendments, each with a
@@ -28,15 +27,12 @@ public record OrderBudget(long bytesMax, long orderBytesMax) {
     /** The children and steps of an order of this weight still fit in one log entry, as its corrections need. */
     private static final long ORDER_BYTES_MAX = 16 << 20;
 
-    /** An equal share for each of the shards that a router holds. */
+    /** An equal share for each of the shards that the fullest router holds. */
     static OrderBudget of(RouterContext context) {
-        return of(context.host().heapBytes(), context.settings().membership());
+        return of(context.host().heapBytes(), context.shardsHeld().get());
     }
 
-    static OrderBudget of(long heapBytes, Membership membership) {
-        int shardsHeld = -Math.floorDiv(
-                -membership.shards() * membership.replicas(),
-                membership.routers().size());
+    static OrderBudget of(long heapBytes, int shardsHeld) {
         return new OrderBudget(
                 Math.min(SHARD_BYTES_MAX, heapBytes / SHARE_OF_HEAP / shardsHeld),
                 Math.min(ORDER_BYTES_MAX, heapBytes / ORDERS_SHARE_OF_HEAP));

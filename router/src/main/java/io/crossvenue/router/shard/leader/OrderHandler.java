@@ -42,7 +42,6 @@ public final class OrderHandler {
     private static final String LOG_BEHIND = "the shard's log is behind; try again shortly";
 
     private final RouterContext context;
-    private final OrderBudget budget;
     private final Host host;
     private final LeaderTerm term;
     private final CommittedLedger committed;
@@ -65,7 +64,6 @@ public final class OrderHandler {
         this.context = context;
         options = context.settings().answers();
         host = context.host();
-        budget = OrderBudget.of(context);
         this.term = term;
         this.committed = committed;
         this.lookup = lookup;
@@ -108,8 +106,8 @@ public final class OrderHandler {
                                     LastWord lastWord = context.lastWord(caller);
                                     deadline.requireNoLostRepeat(call.terms(), lastWord.timing());
                                     checkLastWord(caller, call, lastWord);
-                                    budget.checkSubmit(ahead().orders());
-                                    budget.checkPosition(ahead().positions(), key);
+                                    OrderBudget.of(context).checkSubmit(ahead().orders());
+                                    OrderBudget.of(context).checkPosition(ahead().positions(), key);
                                     return term.leader.submit(
                                             key,
                                             call.terms(),
@@ -261,7 +259,7 @@ public final class OrderHandler {
         if (history.restart().closed()) {
             throw history.doubting(new Refusal(Kind.NOT_FOUND, "unknown order"));
         }
-        BarBudget.beside(budget)
+        BarBudget.beside(OrderBudget.of(context))
                 .checkId(ahead().cancels().ids(), key, ahead().desk().traders().size());
         term.leader.propose(new CancelCommand.BarId(key));
         if (history.mayLackOrdersSince(deadline.keptSinceMicros())) {
@@ -310,7 +308,7 @@ public final class OrderHandler {
                         lastWord.checkName(ahead().cancels().ruledOut(), order.keyOf(amendment));
                         lastWord.checkAmendment(order);
                         requireLogKeepsUp();
-                        budget.checkAmendment(ahead().orders(), order);
+                        OrderBudget.of(context).checkAmendment(ahead().orders(), order);
                         answer(
                                 caller,
                                 order,

@@ -31,6 +31,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -41,6 +42,7 @@ import org.jspecify.annotations.Nullable;
  * What all shards on one router share.
  *
  * @param venuesCut for fault drills: while set, nothing passes between this router and the venues
+ * @param shardsHeld the most shards that any router holds, or is to get
  * @param reviser asks shard 0 for a change to the desk in someone's name, from any thread, and does not say how it went
  */
 public record RouterContext(
@@ -55,6 +57,7 @@ public record RouterContext(
         LimitExchange limits,
         SpeedSurvey speed,
         AtomicBoolean venuesCut,
+        AtomicInteger shardsHeld,
         AdapterFaults adapterFaults,
         Map<String, EarlyDialNetwork> venueNetworks) {
     public RouterContext(
@@ -81,6 +84,7 @@ public record RouterContext(
                 limits,
                 speed,
                 new AtomicBoolean(),
+                new AtomicInteger(1),
                 new AdapterFaults(host),
                 settings.venues().stream()
                         .collect(Collectors.toMap(

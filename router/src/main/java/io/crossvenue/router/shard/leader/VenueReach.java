@@ -50,7 +50,7 @@ public final class VenueReach {
     public interface Listener {
         Logons logons();
 
-        boolean archiveStalled();
+        boolean diskIsSick();
 
         void contactChanged();
 
@@ -113,7 +113,7 @@ public final class VenueReach {
             }
         }
         VenueContact now = new VenueContact(
-                List.copyOf(venues), List.copyOf(loggedOn), List.copyOf(failed), listener.archiveStalled());
+                List.copyOf(venues), List.copyOf(loggedOn), List.copyOf(failed), listener.diskIsSick());
         if (!now.equals(own)) {
             own = now;
             listener.contactChanged();

@@ -430,8 +430,8 @@ public final class Shard implements StateMachine {
         }
 
         @Override
-        public boolean archiveStalled() {
-            return archive.isStalled();
+        public boolean diskIsSick() {
+            return archive.isStalled() || replica.status().waitsForItsDisk();
         }
 
         @Override
@@ -443,7 +443,7 @@ public final class Shard implements StateMachine {
         public void outdone() {
             if (replica.handOverToFitter()) {
                 LOG.warn(
-                        "Shard {}: handing over to a router with better contact with the venues, or with its archive",
+                        "Shard {}: handing over to a router with better contact with the venues, or with a sound disk",
                         ids.shard());
                 context.host().count(RouterEvent.VENUES_OUT_OF_REACH);
             }

@@ -1,0 +1,13 @@
+# A renewal issued certificates that clients refused
+
+**Found by** a model-run tester of the operator's tools.
+
+**How it showed.** A router gained a name outside its authority's domains. `init --renew` succeeded, and OpenSSL then refused the router at every address.
+
+**Cause.** Nothing compared the hosts with the authority's name constraints.
+
+**Fix.** A renewal refuses such a host by name, before it writes anything.
+
+**Cost.** None.
+
+**Test.** `ClusterInitTest.aRenewalRefusesANameThatClientsWouldAndThenWritesNothing`.
