@@ -9,6 +9,7 @@ import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Hold;
 import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.core.order.Status;
+import io.crossvenue.replication.placement.PlacementPlanner;
 import io.crossvenue.venue.config.Fault;
 import io.crossvenue.venue.config.Faults;
 import io.crossvenue.venue.config.VenueEvent;
@@ -26,8 +27,8 @@ import org.opentest4j.MultipleFailuresError;
 
 /** Only the router that pulls knows of it. The others come back while that one is down. */
 class PullOutlivesItsRouterTest {
-    private final Routers routers = Routers.trading(1);
-    private final Routers.Node third = routers.follower();
+    private Routers routers = Routers.trading(1);
+    private Routers.Node third = routers.follower();
 
     /** How the order stands when the majority is lost. */
     private enum State {
@@ -209,6 +210,54 @@ class PullOutlivesItsRouterTest {
         routers.leader().host.kill();
 
         routers.await(() -> routers.liveAtVenue() == 1);
+    }
+
+    @Test
+    void norDoesAFollowersPauseJustBeforeItLeads() {
+        Routers.Node leader = routers.leader();
+        third.host.pause();
+        routers.runFor(4_000);
+        routers.play(new VenueEvent.Cut(2.0));
+        routers.result(leader.send(front -> front.submit(Routers.key("o"), Routers.RESTING)));
+        third.host.resume();
+        routers.runFor(500);
+
+        routers.nodes.get(3 - leader.id - third.id).host.kill();
+        routers.runFor(10);
+        leader.router.handOverTo(third.id);
+
+        routers.await(() -> routers.liveAtVenue() == 1);
+        assertThat(third.leads()).isTrue();
+    }
+
+    @Test
+    void aPullFromARouterThatIsNotInUseCountsToo() {
+        routers = Routers.spread(1, 2, 4);
+        third = routers.nodes.get(3);
+        routers.result(routers.leader().router.placementKeeper().change(now -> PlacementPlanner.retire(now, third.id)));
+        routers.await(() -> !third.router.placement().inUse().contains(third.id));
+        routers.runFor(5_000);
+        place(State.RECALLED);
+
+        outage(Loss.CRASH, true);
+
+        assertThat(routers.order("o").hold()).isEqualTo(Hold.POSSIBLE_PULL);
+    }
+
+    @Test
+    void soDoesOneFromALeaderWhoseFollowersDisksHaveStalled() {
+        third = routers.leader();
+        place(State.NO_CHILD);
+        routers.others(third).forEach(node -> node.machine.disk().setSyncDelay(Routers.exactly(12_000)));
+        routers.runFor(9_000);
+        routers.others(third).forEach(node -> node.machine.disk().setSyncDelay(null));
+        routers.result(third.router.pull("ops"));
+        routers.await(() -> routers.result(third.router.pullReport()).done());
+
+        third.host.kill();
+        routers.runFor(20_000);
+
+        assertThat(routers.liveAtVenue()).isZero();
     }
 
     private void place(State state) {

@@ -33,8 +33,12 @@ public final class ClusterClock {
     /** The agreed time as other routers have given it, for a process that starts while the clocks disagree. */
     private long toldOffsetMicros = MajorityClock.UNKNOWN;
 
-    /** @param askedNs by the asker's monotonic clock */
-    record Question(long askedNs) {}
+    /**
+     * Nobody asks a router that is not in use, but it can pull. So a question tells of that too.
+     *
+     * @param askedNs by the asker's monotonic clock
+     */
+    record Question(long askedNs, boolean pulling, long seat) {}
 
     /** A router's wall clock at the moment of sending, and the agreed time if it has one, else 0. For the rest, see {@link RouterContact#withoutAPull}. */
     record Reading(long askedNs, long wallMicros, long agreedMicros, boolean pulling, long seat) {}
@@ -94,7 +98,7 @@ public final class ClusterClock {
     }
 
     private void ask(Link link) {
-        link.send(Codec.encode(new Question(loop.nowNs())));
+        link.send(Codec.encode(new Question(loop.nowNs(), contact.isPulling(membership.self()), seat)));
     }
 
     private void answer(Link link, Question question) {
@@ -180,10 +184,22 @@ public final class ClusterClock {
 
         @Override
         protected void received(Link link, Question question) {
+            if (isSpare(link)) {
+                contact.pulling(link.router(), question.pulling());
+                contact.seated(link.router(), question.seat());
+            }
             answer(link, question);
         }
 
         @Override
-        protected void unlinked(Link link) {}
+        protected void unlinked(Link link) {
+            if (isSpare(link)) {
+                contact.forget(link.router());
+            }
+        }
+
+        private boolean isSpare(Link link) {
+            return !placement.inUse().contains(link.router());
+        }
     }
 }

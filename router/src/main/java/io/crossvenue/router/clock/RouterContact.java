@@ -65,8 +65,15 @@ public final class RouterContact {
 
     void lost(int router) {
         askedNs.remove(router);
-        seats.remove(router);
         unbroken = null;
+        forget(router);
+    }
+
+    /** For a router whose absence is no break. */
+    void forget(int router) {
+        seats.remove(router);
+        Span span = unbroken;
+        unbroken = span == null ? null : new Span(span.sinceNs, span.untilNs, List.copyOf(seats.values()));
         pulling.remove(router);
     }
 

@@ -3,6 +3,12 @@ package io.crossvenue.router.shard.replica;
 import io.crossvenue.core.Time;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.replication.ReplicaStatus;
+import io.crossvenue.replication.peer.Link;
+import io.crossvenue.replication.peer.Peers;
+import io.crossvenue.router.Codec;
+import io.crossvenue.router.call.Inbox;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.Supplier;
 
 /** Notices that a replica may have sat through a time when its shard had no majority, until some leader has dealt with that. */
@@ -10,17 +16,20 @@ final class OutageWatch {
     private static final long LOOK_NS = 100 * Time.MILLIS;
     /** Longer than a failover, and shorter than an operator takes to see the outage and pull. */
     private static final long OUTAGE_NS = 3_000 * Time.MILLIS;
-    /** After a pause, a follower goes on believing in its old leader for less than this. */
-    private static final long STALE_BELIEF_NS = 1_000 * Time.MILLIS;
 
     private final Loop loop;
     private final Supplier<ReplicaStatus> status;
     private final Runnable duringOutage;
+    private final Map<Integer, Link> peers = new HashMap<>();
     private long ledAtNs;
-    private long believeFromNs;
-    private long appliedTerm;
     /** A new process cannot know what it has missed. */
     private boolean unhandled = true;
+
+    /**
+     * A follower's question, which a leader returns only if it has its majority. What a follower believes without asking may be
+     * from before a pause, or come from a leader that can commit nothing.
+     */
+    record Inquiry(long askedNs, boolean handled) {}
 
     /** @param duringOutage is for a leader whose term outlasts the outage, as after a pause */
     OutageWatch(Loop loop, Supplier<ReplicaStatus> status, Runnable duringOutage) {
@@ -28,12 +37,13 @@ final class OutageWatch {
         this.status = status;
         this.duringOutage = duringOutage;
         ledAtNs = loop.nowNs();
-        believeFromNs = ledAtNs;
         loop.schedule(LOOK_NS, this::tick);
     }
 
-    void applied(long term) {
-        appliedTerm = term;
+    void link(Peers port, int shard, int self) {
+        String service = "outages/" + shard;
+        port.serve(service, loop, Answering::new);
+        port.keepLinked(now -> now.peersOf(shard, self), service, loop, router -> new Asking());
     }
 
     boolean unhandled() {
@@ -50,22 +60,73 @@ final class OutageWatch {
         if (look()) {
             duringOutage.run();
         }
+        Link leader = peers.get(status.get().leader());
+        if (leader != null) {
+            leader.send(Codec.encode(new Inquiry(loop.nowNs(), false)));
+        }
         loop.schedule(LOOK_NS, this::tick);
     }
 
-    /** Returns whether an outage has lasted until now. A leader's first entry of its own says what it makes of one. */
+    /** Returns whether an outage has lasted until now. */
     private boolean look() {
         long nowNs = loop.nowNs();
-        boolean outage = nowNs - ledAtNs >= OUTAGE_NS;
+        boolean outage = hasLasted();
         if (outage) {
             unhandled = true;
-            believeFromNs = nowNs + STALE_BELIEF_NS;
         }
-        ReplicaStatus now = status.get();
-        if (now.leader() >= 0 && !now.lacksMajority()) {
+        if (leadsAMajority()) {
             ledAtNs = nowNs;
-            unhandled &= !(now.role().equals("follower") && appliedTerm == now.term() && nowNs - believeFromNs >= 0);
         }
         return outage;
+    }
+
+    private boolean hasLasted() {
+        return loop.nowNs() - ledAtNs >= OUTAGE_NS;
+    }
+
+    private boolean leadsAMajority() {
+        ReplicaStatus now = status.get();
+        return now.role().equals("leader") && !now.lacksMajority();
+    }
+
+    private final class Asking extends Inbox<Inquiry> {
+        Asking() {
+            super(Inquiry.class);
+        }
+
+        @Override
+        protected void linked(Link link) {
+            peers.put(link.router(), link);
+        }
+
+        @Override
+        protected void received(Link link, Inquiry answer) {
+            unhandled = !answer.handled && (unhandled || hasLasted());
+            ledAtNs = Math.max(ledAtNs, answer.askedNs); // If the answer is old, the next look finds the outage again.
+        }
+
+        @Override
+        protected void unlinked(Link link) {
+            peers.remove(link.router());
+        }
+    }
+
+    private final class Answering extends Inbox<Inquiry> {
+        Answering() {
+            super(Inquiry.class);
+        }
+
+        @Override
+        protected void linked(Link link) {}
+
+        @Override
+        protected void received(Link link, Inquiry question) {
+            if (leadsAMajority()) {
+                link.send(Codec.encode(new Inquiry(question.askedNs, !unhandled && !hasLasted())));
+            }
+        }
+
+        @Override
+        protected void unlinked(Link link) {}
     }
 }

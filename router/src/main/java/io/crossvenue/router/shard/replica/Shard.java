@@ -146,6 +146,10 @@ public final class Shard implements StateMachine {
                         loop,
                         () -> EncodedLink.handler(CallEnvelope.class, fronts.accept()));
         outages = new OutageWatch(loop, replica::status, () -> ifLeading(this::afterOutage));
+        outages.link(
+                replication.peers(),
+                ids.shard(),
+                context.settings().membership().self());
         LeaderFailures failures = new LeaderFailures();
         termStart = new TermStart(
                 context,
@@ -185,7 +189,6 @@ public final class Shard implements StateMachine {
     public void apply(long term, byte[] bytes) {
         CommandBatch entry = Codec.decode(bytes, CommandBatch.class);
         lastEntryMicros = entry.atMicros();
-        outages.applied(term);
         entry.commands().forEach(command -> apply(command, entry.atMicros()));
         AppliedEntry applied = effects.take(entry.atMicros());
         if (applied.rulesChanged()) {
