@@ -1,0 +1,62 @@
+package io.crossvenue.lab.history;
+
+import static io.crossvenue.lab.history.Routers.ANN;
+import static io.crossvenue.lab.history.Routers.buy;
+import static io.crossvenue.lab.history.Routers.key;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossvenue.core.RefusalCode;
+import io.crossvenue.core.order.OrderRef;
+import io.crossvenue.core.order.Outcome;
+import io.crossvenue.router.front.Front;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Each queue is sent one call more than it holds. */
+class FullQueuesTest {
+    private final Routers routers = Routers.trading(1);
+    private final List<CompletableFuture<?>> answers = new ArrayList<>();
+
+    @Test
+    void reads() {
+        assertOnlyTheLastIsRefusedAndACancelPasses(20_000, front -> front.book("C0", Outcome.YES, 1));
+    }
+
+    @Test
+    void quotes() {
+        assertOnlyTheLastIsRefusedAndACancelPasses(2_000, front -> front.quote(ANN.name(), "C0", buy(1)));
+    }
+
+    @Test
+    void ordersThatWaitForAShardToReopen() {
+        routers.nodes.forEach(node -> routers.world.partition(node.machine, routers.world.machine("alder")));
+        routers.nodes.forEach(node -> node.machine.powerOff());
+        routers.nodes.forEach(Routers.Node::start);
+        Routers.Node leader = routers.leader();
+
+        IntStream.rangeClosed(0, 5_000)
+                .forEach(n -> answers.add(leader.send(front -> front.submit(key("o" + n), buy(1)))));
+        routers.runFor(500);
+
+        assertThat(answers).filteredOn(CompletableFuture::isDone).containsExactly(answers.get(5_000));
+        assertThat(routers.refused(answers.get(5_000))).hasMessageContaining("until every venue has listed");
+    }
+
+    private void assertOnlyTheLastIsRefusedAndACancelPasses(int room, Function<Front, CompletableFuture<?>> call) {
+        routers.rest("open");
+
+        routers.ask(front -> {
+            IntStream.rangeClosed(0, room)
+                    .forEach(n -> answers.add(call.apply(front).copy()));
+            return front.cancel(ANN, new OrderRef.ByKey(key("open")));
+        });
+
+        routers.await(() -> routers.liveAtVenue() == 0);
+        answers.subList(0, room).forEach(routers::result);
+        assertThat(routers.refused(answers.get(room)).code()).isEqualTo(RefusalCode.NO_CAPACITY);
+    }
+}
