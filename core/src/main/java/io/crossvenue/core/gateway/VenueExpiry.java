@@ -42,6 +42,7 @@ public final class VenueExpiry {
     private final VenueTiming timing;
     private final QueryTiming queryTiming;
     private final TokenBucket prompt;
+    private long lateMicros;
 
     /** The first two are as an intent holds them. */
     public record ChildEnd(long lastEntryMicros, long expireMicros, long writeWithinNs) {}
@@ -106,7 +107,12 @@ public final class VenueExpiry {
 
     public long cancelAheadMicros() {
         long furtherMicros = timing.cautiousRoundTripNs() / 2 / 1_000 - NEAR_TRIP_MICROS;
-        return Math.min(CANCEL_AHEAD_MICROS + Math.max(0, furtherMicros), CANCEL_AHEAD_MAX_MICROS);
+        return Math.min(CANCEL_AHEAD_MICROS + Math.max(0, furtherMicros), CANCEL_AHEAD_MAX_MICROS) + lateMicros;
+    }
+
+    /** From now on, cancels start so much earlier for the leader's own delays. */
+    public void allowForLateness(long micros) {
+        lateMicros = micros;
     }
 
     /** A commit can take any time, as when routers are paused. */

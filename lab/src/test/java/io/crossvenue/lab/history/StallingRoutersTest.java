@@ -47,9 +47,6 @@ class StallingRoutersTest {
 
     /** The order expires as the last stall ends. */
     @Test
-    @ExpectedToFail(
-            value = "the margin before an expiry leaves out the leader's own lateness",
-            withExceptions = MultipleFailuresError.class)
     void routersThatKeepStallingWithdrawAChildByItsExpiry() {
         long expiry = routers.world.wallMicros() + 1_000L * TURNS * (RUN_MILLIS + STALL_MILLIS);
         Terms terms = new Terms(Side.BUY, Outcome.YES, 100_00, 4_000, TimeInForce.GTD, expiry);

@@ -26,8 +26,6 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** One wrong clock decides nothing, even on the leader. */
 class WrongClockTest {
@@ -138,9 +136,6 @@ class WrongClockTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "MajorityClock.agree takes the slower of two close clocks for the latest time too",
-            withExceptions = MultipleFailuresError.class)
     void aSlightlySlowClockSendsNoChildOfAnExpiredOrderOnceAnotherRouterIsDown() {
         routers.follower().host.kill();
         skew(leader, -99);

@@ -69,12 +69,13 @@ public final class MajorityClock {
         List<Long> rising = heardOffsetsMicros.stream().sorted().toList();
         long earliest = rising.get(rising.size() - 1 - minority);
         long latest = rising.get(minority);
-        if (latest - earliest <= AGREEMENT_MICROS) {
+        boolean close = latest - earliest <= AGREEMENT_MICROS;
+        if (close) {
             agreedHere = true;
             agreedOffsetMicros = earliest;
         }
         long offset = Math.max(earliest, agreedOffsetMicros);
-        latestOffsetMicros = agreedOffsetMicros == UNKNOWN ? latest : offset;
+        latestOffsetMicros = close || agreedOffsetMicros == UNKNOWN ? latest : offset;
         offsetMicros = offset;
     }
 

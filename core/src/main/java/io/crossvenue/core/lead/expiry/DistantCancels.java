@@ -4,7 +4,7 @@ import io.crossvenue.core.Time;
 import io.crossvenue.core.gateway.Gateway;
 import io.crossvenue.core.gateway.VenueExpiry;
 import io.crossvenue.core.lead.expiry.Expiries.Due;
-import io.crossvenue.core.lead.jobs.PacedJobs;
+import io.crossvenue.core.lead.jobs.Decisions;
 import io.crossvenue.core.lead.jobs.Proposals;
 import io.crossvenue.core.lead.liquidity.Liquidity;
 import io.crossvenue.core.order.Child;
@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.NavigableSet;
 
 /**
- * Has an order looked at sooner than {@link Expiries} would, if its child's cancel has a long way to go. Trips change, and
+ * Has an order looked at sooner than {@link Expiries} would, if its child's cancel has a long way to go or the leader is late. Trips change, and
  * a standby knows none, so it looks ahead instead of setting a time for each order.
  */
 final class DistantCancels {
@@ -24,17 +24,20 @@ final class DistantCancels {
     private final Proposals proposals;
     private final Liquidity liquidity;
     private final Time time;
-    private final PacedJobs jobs;
+    private final Decisions decisions;
+    private final Lateness lateness;
     private final NavigableSet<Due> queue;
     private Due lookedThrough = BEFORE_ALL;
     private boolean looking;
+    private boolean timingACommit;
 
     /** The queue is of the orders that will need a cancel when they expire. It is only read here. */
-    DistantCancels(Proposals proposals, Liquidity liquidity, Time time, PacedJobs jobs, NavigableSet<Due> queue) {
+    DistantCancels(Proposals proposals, Liquidity liquidity, Time time, Decisions decisions, NavigableSet<Due> queue) {
         this.proposals = proposals;
         this.liquidity = liquidity;
         this.time = time;
-        this.jobs = jobs;
+        this.decisions = decisions;
+        lateness = new Lateness(time);
         this.queue = queue;
     }
 
@@ -42,22 +45,48 @@ final class DistantCancels {
     void watch() {
         if (!looking && !queue.isEmpty()) {
             looking = true;
-            time.after(LOOK_NS, this::look);
+            lookAfter(LOOK_NS);
         }
     }
 
+    /** An order is about to have its children cancelled for its expiry. */
+    void timeTheCommit() {
+        if (!timingACommit) {
+            timingACommit = true;
+            long beganNs = time.nowNs();
+            decisions.whenCommitted(() -> {
+                timingACommit = false;
+                lateness.done(beganNs);
+            });
+        }
+    }
+
+    private void lookAfter(long delayNs) {
+        long dueNs = time.nowNs() + delayNs;
+        time.after(delayNs, () -> {
+            lateness.done(dueNs);
+            look();
+        });
+    }
+
     private void look() {
+        long lateMicros = lateness.marginMicros();
+        proposals
+                .ledger()
+                .desk()
+                .venues()
+                .forEach(venue -> liquidity.gateway(venue.name()).expiry().allowForLateness(lateMicros));
         long aheadMicros = proposals.ledger().desk().venues().stream()
                 .mapToLong(venue -> liquidity.gateway(venue.name()).expiry().cancelAheadMicros())
                 .max()
                 .orElse(0);
-        if (aheadMicros <= VenueExpiry.CANCEL_AHEAD_MICROS && !queue.isEmpty()) {
-            time.after(LOOK_WHILE_ALL_ARE_NEAR_NS, this::look);
+        if (queue.isEmpty() ? lateMicros > 0 : aheadMicros <= VenueExpiry.CANCEL_AHEAD_MICROS) {
+            lookAfter(LOOK_WHILE_ALL_ARE_NEAR_NS);
             return;
         }
         long throughMicros = time.latestMicros() + aheadMicros;
         lookedThrough = BEFORE_ALL;
-        jobs.run(() -> step(throughMicros));
+        decisions.endings.run(() -> step(throughMicros));
     }
 
     private boolean step(long throughMicros) {
@@ -70,7 +99,8 @@ final class DistantCancels {
         lookedThrough = due;
         Order order = proposals.order(due.order());
         if (order.unsettledChildren().stream().anyMatch(child -> needsCancel(order, child))) {
-            jobs.attend(due.order());
+            decisions.endings.attend(due.order());
+            timeTheCommit();
         }
         return true;
     }

@@ -63,7 +63,7 @@ public final class Expiries {
         expired = new NearestFirst(proposals, distance);
         early = new EarlyWithdrawals(
                 proposals, liquidity, time, decisions, distance, toCancel.queue, () -> toCancel.cancels);
-        distant = new DistantCancels(proposals, liquidity, time, decisions.endings, toCancel.queue);
+        distant = new DistantCancels(proposals, liquidity, time, decisions, toCancel.queue);
     }
 
     /** Until now no timer is set, and the clock is not read: a standby may not know the time. */
@@ -139,6 +139,7 @@ public final class Expiries {
         } else if (!expired.keep(first.order)) {
             expire(first.order, toCancel.jobs);
         }
+        distant.timeTheCommit();
         return true;
     }
 

@@ -15,7 +15,9 @@
  * can be late.
  *
  * <p>On a venue that keeps no expiries, a resting child is cancelled 100 ms before the expiry, and its order no longer
- * rests there. What the trip to that venue takes beyond 25 ms is added, up to a second in all. Orders are withdrawn
+ * rests there. What the trip to that venue takes beyond 25 ms is added, up to a second in all. If a timer or a commit
+ * of the leader's was over 50 ms late in the last 10 s, three times that is added too, up to 2.5 s.
+ * Orders are withdrawn
  * early when the venue's configured message limit could not cancel them all within 250 ms. A withdrawn order goes on
  * taking, moves to a venue that takes expiries if one has room, and rests again if the crowd shrinks.
  */
