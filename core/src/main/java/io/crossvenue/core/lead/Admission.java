@@ -64,6 +64,7 @@ final class Admission {
             throw new Refusal(RefusalCode.NO_CAPACITY, "this shard's archive of finished orders is behind");
         }
         check(key, terms, books);
+        requireTradable(key, terms, 0, books);
         if (!any(books, this::inContact)) {
             throw new Refusal(RefusalCode.NO_VENUE, "no venue that lists " + key.contract() + " is in contact");
         }
@@ -75,15 +76,24 @@ final class Admission {
 
     void amend(Order order, Amendment amendment, String by) {
         rate(order.key(), by);
-        Terms wanted = amendment.applyTo(Objects.requireNonNullElse(order.amending(), order.terms()));
-        if (!order.isFinal() && order.stop() == null && RiskCheck.mayAddRisk(order, wanted)) {
-            check(order.key(), wanted);
+        Terms latest = Objects.requireNonNullElse(order.amending(), order.terms());
+        Terms wanted = amendment.applyTo(latest);
+        if (order.isFinal() || order.stop() != null) {
+            return;
+        }
+        if (RiskCheck.mayAddRisk(order, wanted)) {
+            check(order.key(), wanted, booksOf(order.key().contract(), wanted));
+        }
+        if (wanted.size() != latest.size() && wanted.size() > order.filled()) {
+            requireTradable(order.key(), wanted, order.filled(), liquidity.books(order));
         }
     }
 
     /** What the market has to say of the terms of a quote, a new order or an amended one. It uses nothing up. */
     void check(OrderKey key, Terms terms) {
-        check(key, terms, booksOf(key.contract(), terms));
+        List<Book> books = booksOf(key.contract(), terms);
+        check(key, terms, books);
+        requireTradable(key, terms, 0, books);
     }
 
     private void check(OrderKey key, Terms terms, List<Book> books) {
@@ -108,7 +118,16 @@ final class Admission {
                     "the listings of " + key.contract()
                             + " have stayed crossed; an operator must correct or confirm them");
         }
+        int distance = proposals.ledger().desk().limitsOf(key.trader()).distance();
+        if (distance != 0) {
+            DistanceCheck.require(liquidity, proposals.ledger(), key.contract(), terms, distance);
+        }
+    }
+
+    /** @param filled how much of the size has traded already */
+    private void requireTradable(OrderKey key, Terms terms, long filled, List<Book> books) {
         if (!Sizes.isWhole(terms.size())
+                && !Sizes.isWhole(terms.size() - filled)
                 && !any(
                         books,
                         book -> book.state() != Book.State.UNLISTED
@@ -117,10 +136,6 @@ final class Admission {
                     Kind.INVALID,
                     "size must be a whole number: no venue that the order may use trades " + Sizes.text(terms.size())
                             + " of " + key.contract());
-        }
-        int distance = proposals.ledger().desk().limitsOf(key.trader()).distance();
-        if (distance != 0) {
-            DistanceCheck.require(liquidity, proposals.ledger(), key.contract(), terms, distance);
         }
     }
 

@@ -57,22 +57,36 @@ public final class Planner {
 
     /**
      * A fraction that is taken on one venue leaves a fraction of the order, which the other venues may not trade. Those venues
-     * then get one more whole contract instead, if that fills more, or if it costs less once the {@linkplain #riskMicros risk}
+     * then get one more of their steps instead, if that fills more, or if it costs less once the {@linkplain #riskMicros risk}
      * is counted.
      */
     private static List<Offer> split(List<Offer> offers, Side side, long size, CostEach costEach) {
         List<Offer> legs = cheapestFirst(offers, size, costEach);
         long taken = Offer.size(legs);
-        if (size - taken >= Sizes.ONE || !anyTradesFractions(legs)) {
+        long step = coarsestStep(offers);
+        if (taken == Offer.size(offers) || !anyFinerThan(step, legs)) {
             return legs;
         }
-        List<Offer> fine = legs.stream().filter(Planner::tradesFractions).toList();
-        List<Offer> whole =
-                offers.stream().filter(offer -> !tradesFractions(offer)).toList();
-        List<Offer> fitted = cheapestFirst(fine, Offer.size(fine) + size - taken - Sizes.ONE, costEach);
-        fitted.addAll(cheapestFirst(whole, size - Offer.size(fitted), costEach));
-        fitted.sort(
-                Comparator.comparingLong(leg -> side.cost(leg.levels().get(0).netMicros())));
+        List<Offer> fine =
+                offers.stream().filter(offer -> offer.rules().sizeStep() < step).toList();
+        List<Offer> coarse = offers.stream()
+                .filter(offer -> offer.rules().sizeStep() == step)
+                .toList();
+        long coarseSize = sharedSize(legs, coarse);
+        for (long more = taken < size ? 0 : step; more <= step; more += step) {
+            List<Offer> coarseLegs = cheapestFirst(coarse, Math.min(size, coarseSize + more), costEach);
+            List<Offer> fitted = new ArrayList<>(split(fine, side, size - Offer.size(coarseLegs), costEach));
+            fitted.addAll(coarseLegs);
+            fitted.sort(Comparator.comparingLong(
+                    leg -> side.cost(leg.levels().get(0).netMicros())));
+            legs = better(legs, fitted, offers, side, costEach);
+        }
+        return legs;
+    }
+
+    private static List<Offer> better(
+            List<Offer> legs, List<Offer> fitted, List<Offer> offers, Side side, CostEach costEach) {
+        long taken = Offer.size(legs);
         if (Offer.size(fitted) != taken) {
             return Offer.size(fitted) > taken ? fitted : legs;
         }
@@ -109,17 +123,21 @@ public final class Planner {
         return micros;
     }
 
-    private static boolean anyTradesFractions(List<Offer> legs) {
+    private static long coarsestStep(List<Offer> offers) {
+        long step = 1;
+        for (Offer offer : offers) {
+            step = Math.max(step, offer.rules().sizeStep());
+        }
+        return step;
+    }
+
+    private static boolean anyFinerThan(long step, List<Offer> legs) {
         for (Offer leg : legs) {
-            if (tradesFractions(leg)) {
+            if (leg.rules().sizeStep() < step) {
                 return true;
             }
         }
         return false;
-    }
-
-    private static boolean tradesFractions(Offer offer) {
-        return offer.rules().sizeStep() < Sizes.ONE;
     }
 
     private static List<Offer> cheapestFirst(List<Offer> offers, long size, CostEach costEach) {

@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossvenue.core.Fees;
+import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Finality;
+import io.crossvenue.core.desk.ListingRules;
+import io.crossvenue.core.desk.ListingTerms;
 import io.crossvenue.core.desk.Revision;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.market.Book;
@@ -14,13 +17,20 @@ import io.crossvenue.core.money.FeeRates;
 import io.crossvenue.core.money.FeeSchedule;
 import io.crossvenue.core.money.Rounding;
 import io.crossvenue.core.money.Sizes;
+import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.ChildState;
+import io.crossvenue.core.order.Level;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
+import io.crossvenue.core.plan.Offer;
+import io.crossvenue.core.plan.Planner;
 import io.crossvenue.core.venue.VenueOrder;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -99,5 +109,71 @@ class FractionsTest {
 
         assertThatThrownBy(() -> shard.ledger.desk().after(revision))
                 .hasMessageContaining("no child could keep its limit");
+    }
+
+    @Test
+    void anyMixOfStepsFillsAsMuchAsCanBeFilled() {
+        shard.change(new DeskChange.PutVenues(List.of(
+                new VenueTerms("D", Finality.ORDERED, 100, 3_000, 0, Fees.FREE),
+                new VenueTerms("E", Finality.ORDERED, 100, 3_000, 0, Fees.FREE))));
+        shard.change(new DeskChange.PutContracts(List.of(new Contract("X", "", List.of()))));
+        shard.market.follow(shard.ledger.desk());
+        Random random = new Random(1);
+        for (int round = 0; round < 5_000; round++) {
+            List<Offer> offers = new ArrayList<>();
+            BitSet totals = BitSet.valueOf(new long[] {1});
+            for (Book book : shard.market.books("X").subList(random.nextInt(3), 4)) {
+                int step = List.of(1, 10, 100).get(random.nextInt(3));
+                int shown = step * (1 + random.nextInt(random.nextBoolean() ? 3 : 400 / step));
+                int price = 4_000 + 100 * random.nextInt(5);
+                offers.add(new Offer(
+                        book,
+                        ListingRules.of(FINE.withSizeStep(step), ListingTerms.NONE, 0),
+                        List.of(new Level(book.venue(), price, 100L * price, shown))));
+                for (int before : totals.stream().toArray()) {
+                    for (int part = step; part <= shown; part += step) {
+                        totals.set(before + part);
+                    }
+                }
+            }
+            int size = 1 + random.nextInt(600);
+
+            assertThat(Offer.size(Planner.split(offers, Side.BUY, size)))
+                    .as("round %d", round)
+                    .isEqualTo(totals.previousSetBit(size));
+        }
+    }
+
+    @Test
+    void payingForSpeedFillsNoLess() {
+        shard.market.feed("A").level(0, false, 5_100, 40_37);
+        shard.b.asks(5_000, 1_000);
+        shard.waitMillis(3_000);
+        shard.b.drop();
+        Terms terms = new Terms(Side.BUY, Outcome.YES, 100_00, 5_200, TimeInForce.IOC, 0);
+
+        shard.submit(terms.with(terms.options().withPayForSpeed(200)));
+
+        assertThat(shard.a.orders).extracting(VenueOrder::sizeHundredths).containsExactly(40_00L);
+    }
+
+    @Test
+    void anAmendmentIsRefusedASizeThatNoneOfItsVenuesTrades() {
+        shard.b.shows(true, 4_900, 10);
+        long order = shard.submit(TestOrders.on("B", TestOrders.terms(Side.BUY, 100, 5_200, TimeInForce.GTC)));
+
+        assertThatThrownBy(() -> shard.amend(order, new Amendment("less", 50_50, 0)))
+                .hasMessageContaining("size must be a whole number");
+    }
+
+    @Test
+    void aNewLimitIsNotRefusedForASizeThatTheOrderAlreadyHas() {
+        shard.b.shows(true, 4_900, 10);
+        long order = shard.submit(new Terms(Side.BUY, Outcome.YES, 12_37, 5_200, TimeInForce.GTC, 0));
+        shard.market.feed("A").reset(0, Book.State.UNLISTED);
+
+        shard.amend(order, new Amendment("lower", 12_37, 5_000));
+
+        assertThat(shard.order(order).amendmentCount()).isOne();
     }
 }

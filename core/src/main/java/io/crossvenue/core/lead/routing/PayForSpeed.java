@@ -33,6 +33,10 @@ record PayForSpeed(Proposals proposals, Liquidity liquidity, Offers offers, Chil
      */
     record Swap(List<Offer> bought, List<Offer> givenUp, Map<Book, Long> paidMicros) {
         static final Swap NONE = new Swap(List.of(), List.of(), Map.of());
+
+        boolean isEven() {
+            return Offer.size(bought) == Offer.size(givenUp);
+        }
     }
 
     private record Part(Book book, long costMicros, long size) {}
@@ -50,11 +54,15 @@ record PayForSpeed(Proposals proposals, Liquidity liquidity, Offers offers, Chil
         Side side = taker.terms().side();
         List<Offer> best = Planner.together(round.legs(), round.hoped(), side);
         List<Offer> atOnce = splitter.split(quick, taker.terms(), taker.size());
-        return swap(
-                Planner.without(best, atOnce),
-                Planner.without(atOnce, best),
-                side,
-                price * Dollars.MICROS_PER_PRICE_UNIT);
+        List<Offer> awaited = Planner.without(best, atOnce);
+        long mostMicros = price * Dollars.MICROS_PER_PRICE_UNIT;
+        Swap swap = swap(awaited, Planner.without(atOnce, best), side, mostMicros);
+        // The venues that it gives up may trade in coarser steps than those that it buys on.
+        for (long step = 10; step <= Sizes.ONE && !swap.isEven(); step *= 10) {
+            long size = Sizes.roundDown(Offer.size(swap.bought), step);
+            swap = swap(awaited, Planner.split(swap.bought, side, size), side, mostMicros);
+        }
+        return swap.isEven() ? swap : Swap.NONE;
     }
 
     /** The dearest awaited contract is replaced by the cheapest other one, for as long as that is within the price. */

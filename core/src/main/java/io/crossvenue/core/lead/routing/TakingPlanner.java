@@ -2,6 +2,7 @@ package io.crossvenue.core.lead.routing;
 
 import io.crossvenue.core.lead.jobs.Proposals;
 import io.crossvenue.core.lead.liquidity.Liquidity;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Hold;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Terms;
@@ -76,14 +77,25 @@ final class TakingPlanner {
             List<Offer> safe = sure.stream()
                     .filter(offer -> Offer.on(offer.book(), risky) == null)
                     .toList();
-            List<Offer> legs = new ArrayList<>(splitter.split(safe, terms, taker.size()));
-            legs.addAll(splitter.split(risky, terms, taker.size() - Offer.size(legs)));
-            return ChildPlanner.Round.of(legs);
+            return ChildPlanner.Round.of(safeFirst(safe, risky, taker));
         }
         ChildPlanner.Round round = splitter.round(sure, atMost(taker, sure), terms, taker.size());
         return round.doubtful() == 0 || doubtNs(taker, round.fallback()) > 0
                 ? round
                 : ChildPlanner.Round.of(splitter.split(sure, terms, taker.size()));
+    }
+
+    /** The safe offers give up a fraction if the risky ones could not trade what it would leave. */
+    private List<Offer> safeFirst(List<Offer> safe, List<Offer> risky, Taker taker) {
+        List<Offer> first = splitter.split(safe, taker.terms(), taker.size());
+        List<Offer> best = List.of();
+        for (long step = 1; step <= Sizes.ONE && Offer.size(best) < taker.size(); step *= 10) {
+            long safeSize = taker.size() + Sizes.roundDown(Offer.size(first) - taker.size(), step);
+            List<Offer> legs = new ArrayList<>(step == 1 ? first : splitter.split(safe, taker.terms(), safeSize));
+            legs.addAll(splitter.split(risky, taker.terms(), taker.size() - Offer.size(legs)));
+            best = Offer.size(legs) > Offer.size(best) ? legs : best;
+        }
+        return best;
     }
 
     /** The offers if every doubt turns out well for the order. It is empty if there is none that it would wait for. */
