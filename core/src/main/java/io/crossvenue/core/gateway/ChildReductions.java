@@ -26,7 +26,7 @@ public final class ChildReductions {
     }
 
     public boolean possible() {
-        return poller.guarantees().reduces() && gateway.availability() == Availability.READY;
+        return poller.guarantees().reduces() && gateway.answers();
     }
 
     /** The size that the child will have once its venue has done what this leader has asked. */
@@ -39,8 +39,7 @@ public final class ChildReductions {
     public void ask(String childId, long size) {
         ChildWatch watch = Objects.requireNonNull(poller.watch(childId));
         watch.reducingTo = size;
-        poller.scheduler.reductionProposed();
-        listener.logReduction(watch.order, childId, size, () -> send(watch, size));
+        listener.logReduction(watch.order, childId, size, () -> queue(watch, size));
     }
 
     void confirmed(ChildWatch watch, long size) {
@@ -64,11 +63,19 @@ public final class ChildReductions {
         }
     }
 
-    private void send(ChildWatch watch, long size) {
+    private void queue(ChildWatch watch, long size) {
         VenueConnection session = poller.session();
         if (session == null || !session.guarantees().reduces()) {
             giveUp(watch, size);
-        } else if (!watch.cancelWanted && !watch.ended) {
+        } else {
+            poller.scheduler.reduce(watch, () -> send(session, watch, size));
+        }
+    }
+
+    private void send(VenueConnection session, ChildWatch watch, long size) {
+        if (!session.equals(poller.session())) {
+            giveUp(watch, size);
+        } else {
             poller.health.sent();
             session.reduce(watch.venueOrder, size);
             time.after(PATIENCE_NS + 2 * poller.timing.usualRoundTripNs(), () -> giveUp(watch, size));

@@ -186,9 +186,14 @@ public final class Gateway {
         return reach == Availability.READY && !poller.scheduler.roomForChild() ? Availability.SOON : reach;
     }
 
+    /** Whether the venue is ready, apart from its message limit. */
+    public boolean answers() {
+        return poller.health.availability() == Availability.READY;
+    }
+
     /** Whether only the venue's message limit keeps a child from going. */
     public boolean outOfMessages() {
-        return poller.health.availability() == Availability.READY && !poller.scheduler.roomForChild();
+        return answers() && !poller.scheduler.roomForChild();
     }
 
     /** Whether that limit is the configured one, and all of it goes to the children that wait. */

@@ -17,7 +17,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * Keeps one shard's messages to a venue within its share of the venue's limits. Cancels go first, then the pages of lists in turn with
+ * Keeps one shard's messages to a venue within its share of the venue's limits. Cancels go first, then reductions, then the pages of lists in turn with
  * urgent queries, then those about stuck children, new children and sweeps. A long run of cancels leaves a small share to the pages and
  * urgent queries. A child waits in each queue at most once, which bounds them. Whatever the limits, a long queue leaves in
  * turns, and only as fast as the venue answers.
@@ -78,6 +78,7 @@ final class MessageScheduler {
     /** For children that their venue has denied having. They go at the share of stuck children, but wait for no query. */
     private final Set<ChildWatch> slowCancels = new LinkedHashSet<>();
 
+    private final Map<ChildWatch, Runnable> reductions = new LinkedHashMap<>();
     private final UrgentQueries urgent = new UrgentQueries();
     private final Set<ChildWatch> stuck = new LinkedHashSet<>();
     private final Set<ChildWatch> sweeps = new LinkedHashSet<>();
@@ -178,7 +179,7 @@ final class MessageScheduler {
         long now = time.nowNs();
         boolean asking = queriesWait(now) || pages.values().stream().anyMatch(page -> now - page.urgentFromNs >= 0);
         return List.of(
-                new LimitShare(messages, KEPT_FROM_SWEEPS, !cancels.isEmpty(), now),
+                new LimitShare(messages, KEPT_FROM_SWEEPS, !cancels.isEmpty() || !reductions.isEmpty(), now),
                 new LimitShare(queries, asking ? 0 : LimitShare.NOTHING_KEPT, asking, now));
     }
 
@@ -197,7 +198,9 @@ final class MessageScheduler {
     }
 
     private boolean nothingAhead() {
-        return cancels.isEmpty() && (!queriesAreBackedUp() || unansweredChildren.has(0, time.nowNs()));
+        return cancels.isEmpty()
+                && reductions.isEmpty()
+                && (!queriesAreBackedUp() || unansweredChildren.has(0, time.nowNs()));
     }
 
     private boolean queriesAreBackedUp() {
@@ -231,9 +234,10 @@ final class MessageScheduler {
         }
     }
 
-    /** There was {@link #roomForChild} for it. */
-    void reductionProposed() {
-        messages.take(1);
+    /** A child's later reduction takes the place of one that still waits. */
+    void reduce(ChildWatch watch, Runnable send) {
+        reductions.put(watch, send);
+        pump();
     }
 
     void childWritten(ChildWatch watch) {
@@ -345,6 +349,9 @@ final class MessageScheduler {
     }
 
     void clear() {
+        // Each finds its session gone, and becomes a cancel.
+        reductions.values().forEach(send -> time.after(0, send));
+        reductions.clear();
         cancels.clear();
         cancelsUnanswered.clear();
         urgent.clear();
@@ -367,6 +374,7 @@ final class MessageScheduler {
             takeMessage(costs.cancel());
             first(strayCancels.values()).run();
         }
+        sendReductions(now);
         sendSlowCancels(now);
         while (askPressing(KEPT_FOR_CANCELS, now)) {
             // Each call sends one query.
@@ -380,6 +388,7 @@ final class MessageScheduler {
         }
         boolean idle = cancels.isEmpty()
                 && strayCancels.isEmpty()
+                && reductions.isEmpty()
                 && slowCancels.isEmpty()
                 && pages.isEmpty()
                 && sideQueries.isEmpty()
@@ -418,6 +427,19 @@ final class MessageScheduler {
             takeMessage(costs.cancel());
             cancelsUnanswered.add(watch);
             sendCancel.accept(watch);
+        }
+    }
+
+    private void sendReductions(long now) {
+        while (!reductions.isEmpty() && roomForMessage(KEPT_FOR_EXPIRIES, now)) {
+            ChildWatch watch = reductions.keySet().iterator().next();
+            if (watch.cancelWanted || watch.ended) {
+                reductions.remove(watch);
+            } else if (cancelsInARow < CANCELS_PER_QUERY || !askPressing(0, now)) {
+                cancelsInARow++;
+                takeMessage(1);
+                first(reductions.values()).run();
+            }
         }
     }
 

@@ -98,11 +98,12 @@ public final class RiskCheck {
         if (venue == null || contract == null || !intent.listing().equals(contract.on(name))) {
             throw new Refusal(Kind.INVALID, "not the contract's listing");
         }
-        Refusal.require(
-                !order.isFinal() && order.stop() == null && order.amending() == null, "the order takes no children");
+        Refusal.require(!order.isFinal() && order.stop() == null, "the order takes no children");
         Refusal.require(ledger.kills().by(order) == null, "a kill switch is stopping the order");
         Refusal.require(!order.atChildCap(), "the order is at its cap on children");
-        Refusal.require(intent.size() > 0 && intent.size() <= order.free(), "the order could overfill");
+        Terms strictest = StalledAmendments.strictestTerms(order);
+        Refusal.require(
+                intent.size() > 0 && intent.size() <= strictest.size() - order.reserved(), "the order could overfill");
         Refusal.require(ledger.mayRouteTo(name), "routing to the venue has stopped");
         Refusal.require(!intent.resting() || !order.terms().immediate(), "an immediate order cannot rest");
         Refusal.require((intent.lastEntryMicros() != 0) == (venue.finality() == Finality.DEADLINE), "wrong finality");
@@ -122,7 +123,7 @@ public final class RiskCheck {
                 keepsLimit(
                         ledger.desk(),
                         contract.name(),
-                        order.terms(),
+                        strictest,
                         intent,
                         atMicros,
                         ledger.rules().atLeast(LedgerRules.FROM_0_4)),
@@ -134,7 +135,7 @@ public final class RiskCheck {
      *
      * @param soonOnly whether a taker need not meet fees that start long from now
      */
-    static boolean keepsLimit(
+    public static boolean keepsLimit(
             Desk desk, String contractName, Terms terms, Intent intent, long atMicros, boolean soonOnly) {
         VenueTerms venue = desk.venue(intent.listing().venue());
         Contract contract = desk.contract(contractName);

@@ -16,13 +16,17 @@ import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.format.ByteWriter;
 import io.crossvenue.core.format.OrderFormat;
 import io.crossvenue.core.ledger.OrderEdit;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Amendment;
+import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Restatement;
+import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Status;
+import io.crossvenue.core.order.TimeInForce;
 import io.crossvenue.core.order.Trimmed;
 import io.crossvenue.core.venue.VenueOrder;
 import io.crossvenue.core.venue.VenueReport;
@@ -32,6 +36,7 @@ import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An amendment costs an order only the children that it must. */
@@ -241,6 +246,41 @@ class AmendingTest {
         assertThat(IntStream.rangeClosed(1, 5_000)).allMatch(n -> trimmed.hasSpent("q-" + n));
         assertThat(trimmed.hasSpent("q-5001")).isFalse();
         assertThat(trimmed.idHashes()).hasSizeLessThan(1_100);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1000, 990, false", "1000, 990, true", "500, 490, false", "2000, 990, false"})
+    void anUnansweredChildHoldsOnlyItsOwnSizeOfAnAmendedOrder(long newSize, long goesOn, boolean leaderChanges) {
+        TestShard none = new TestShard(Finality.NONE);
+        none.a.shows(true, 3_900, 10);
+        none.a.asks(4_000, 10);
+        long buy = none.submit(TestOrders.terms(Side.BUY, 1_000, 5_000, TimeInForce.GTC));
+        none.waitMillis(200);
+        none.b.reports(ChildState.WORKING, 0);
+        none.amend(buy, new Amendment("lower", Sizes.of(newSize), 3_500));
+        none.b.reports(ChildState.CANCELLED, 0);
+        if (leaderChanges) {
+            none.newLeader();
+        }
+
+        none.waitMillis(1_500);
+        assertThat(none.b.child())
+                .extracting(VenueOrder::price, VenueOrder::sizeHundredths)
+                .containsExactly(3_500, Sizes.of(goesOn));
+        none.b.reports(ChildState.WORKING, 0);
+        none.a.doesNotFind(none.a.child().childId(), none.a.lastQuery(), 0);
+        none.a.shows(true, 3_900, 0);
+        none.a.asks(4_000, 1_000);
+        none.a.asks(2_500, 300);
+        none.a.feedCatchesUp();
+        none.waitMillis(300);
+        assertThat(none.b.cancels).contains(none.b.child());
+        none.b.reports(ChildState.CANCELLED, 0);
+
+        assertThat(none.a.child())
+                .extracting(VenueOrder::price, VenueOrder::sizeHundredths)
+                .containsExactly(2_500, 300_00L);
+        assertThat(none.order(buy).amending()).isNotNull();
     }
 
     private long quote(int amendments) {

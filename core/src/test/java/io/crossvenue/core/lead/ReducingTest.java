@@ -3,8 +3,11 @@ package io.crossvenue.core.lead;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.crossvenue.core.Fees;
+import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.ListingTerms;
+import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.ledger.HistoryCommand;
 import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Amendment;
@@ -16,6 +19,7 @@ import io.crossvenue.core.order.TimeInForce;
 import io.crossvenue.core.venue.Guarantees;
 import io.crossvenue.core.venue.VenueOrder;
 import io.crossvenue.core.venue.VenueReport;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -167,6 +171,45 @@ class ReducingTest {
 
         assertThat(shard.a.cancels).isEmpty();
         assertThat(shard.b.child().price()).isEqualTo(4_900);
+    }
+
+    @Test
+    void reductionsWaitForTheVenuesMessagesAndKeepTheirPlaces() {
+        halveSixtyUnderALimitOfForty();
+        assertThat(shard.a.reductions).hasSizeBetween(1, 40);
+
+        for (int ms = 0, confirmed = 0; ms < 2_000; ms += 10) {
+            for (; confirmed < shard.a.reductions.size(); confirmed++) {
+                shard.a.says(new VenueReport.Reduced(
+                        shard.a.orders.get(1 + confirmed).childId(), shard.a.now(), 50_00));
+            }
+            shard.a.answersEveryQuery();
+            shard.waitMillis(10);
+        }
+
+        assertThat(shard.a.reductions).hasSize(60);
+        assertThat(shard.a.cancels).isEmpty();
+    }
+
+    @Test
+    void thoseThatStillWaitWhenTheSessionEndsBecomeCancels() {
+        halveSixtyUnderALimitOfForty();
+
+        shard.a.drop();
+        shard.waitMillis(200);
+
+        assertThat(shard.a.orders.subList(1, 61))
+                .allMatch(child -> shard.leader.gateway("A").cancelling(child.childId()));
+    }
+
+    private void halveSixtyUnderALimitOfForty() {
+        List<Long> bids = new ArrayList<>();
+        for (int i = 0; i < 60; i++) {
+            bids.add(shard.submit(TestOrders.on("A", TestOrders.terms(Side.BUY, 100, 4_500, TimeInForce.GTC))));
+            shard.a.reports(ChildState.WORKING, 0);
+        }
+        shard.change(new DeskChange.PutVenues(List.of(new VenueTerms("A", Finality.ORDERED, 100, 40, 0, Fees.FREE))));
+        bids.forEach(bid -> shard.amend(bid, new Amendment("half" + bid, 50_00, 0)));
     }
 
     private void confirm(long size) {

@@ -10,6 +10,7 @@ import io.crossvenue.core.lead.jobs.Proposals;
 import io.crossvenue.core.lead.liquidity.Liquidity;
 import io.crossvenue.core.lead.routing.Moves;
 import io.crossvenue.core.lead.routing.Routing;
+import io.crossvenue.core.ledger.StalledAmendments;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.market.Ladder;
 import io.crossvenue.core.market.OwnBook;
@@ -397,7 +398,7 @@ public final class ContractQueue implements Book.Watcher {
     }
 
     private Order order(Place place) {
-        return context.proposals.order(place.order());
+        return StalledAmendments.asRouted(context.proposals.order(place.order()));
     }
 
     private List<Book> books() {

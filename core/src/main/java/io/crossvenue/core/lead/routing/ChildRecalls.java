@@ -5,6 +5,7 @@ import io.crossvenue.core.gateway.Availability;
 import io.crossvenue.core.lead.jobs.Proposals;
 import io.crossvenue.core.lead.liquidity.Liquidity;
 import io.crossvenue.core.ledger.OrderEdit;
+import io.crossvenue.core.ledger.RiskCheck;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.market.Ladder;
 import io.crossvenue.core.money.Dollars;
@@ -45,7 +46,7 @@ public record ChildRecalls(
         List<Child> unsettled = order.unsettledChildren();
         boolean timid = wanted.side().cost(wanted.limit() - order.terms().limit()) < 0;
         List<Child> breaking = unsettled.stream()
-                .filter(child -> timid && !resting.keepsLimit(order, wanted, child))
+                .filter(child -> timid && !keepsLimit(order, wanted, child))
                 .toList();
         if (breaking.isEmpty() && proposals.propose(new OrderEdit.EnactAmendment(order.number()))) {
             return;
@@ -53,9 +54,7 @@ public record ChildRecalls(
         long excess = order.reserved() - wanted.size();
         List<Child> staying = new ArrayList<>();
         for (Child child : unsettled) {
-            // If the size fits and no child seems to break the limit, the ledger has judged otherwise.
-            if (rests(child)
-                    && (breaking.contains(child) || (breaking.isEmpty() && order.reserved() <= wanted.size()))) {
+            if (rests(child) && breaking.contains(child)) {
                 liquidity.gateway(child).cancel(child.id());
             }
             if (comingBack(child)) {
@@ -66,7 +65,7 @@ public record ChildRecalls(
             }
         }
         // The newest has the least of a place to lose, but one whose venue cannot cancel now comes last.
-        staying.sort(Comparator.comparing(child -> !reachable(order, child)));
+        staying.sort(Comparator.comparing(child -> !answers(order, child)));
         for (int i = 0; i < staying.size() && excess > 0; i++) {
             Child child = staying.get(i);
             long size = sizeToBe(child);
@@ -79,6 +78,18 @@ public record ChildRecalls(
         }
     }
 
+    /** The ledger judges by the desk's terms alone, and the planner by the venue's too. */
+    private boolean keepsLimit(Order order, Terms wanted, Child child) {
+        return resting.keepsLimit(order, wanted, child)
+                && RiskCheck.keepsLimit(
+                        proposals.ledger().desk(),
+                        order.key().contract(),
+                        wanted,
+                        child.intent(),
+                        proposals.atMicros(),
+                        false);
+    }
+
     private long sizeToBe(Child child) {
         return liquidity.gateway(child).reductions().sizeOf(child);
     }
@@ -88,7 +99,7 @@ public record ChildRecalls(
         return child.state() == ChildState.WORKING
                 && size > child.filled()
                 && liquidity.gateway(child).reductions().possible()
-                && reachable(order, child)
+                && answers(order, child)
                 && !held(order)
                 && resting.keepsLimit(order, wanted, child.with(child.intent().sized(size, 0)));
     }
@@ -207,8 +218,12 @@ public record ChildRecalls(
     }
 
     boolean reachable(Order order, Child child) {
+        return answers(order, child) && liquidity.gateway(child).availability() == Availability.READY;
+    }
+
+    private boolean answers(Order order, Child child) {
         Book book = liquidity.bookOf(order, child);
-        return book != null && !book.feed().halted() && liquidity.gateway(child).availability() == Availability.READY;
+        return book != null && !book.feed().halted() && liquidity.gateway(child).answers();
     }
 
     private static boolean rests(Child child) {

@@ -11,7 +11,11 @@ import io.crossvenue.core.order.Hold;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.plan.Offer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -185,22 +189,35 @@ record OrderPlanner(
 
     private void rest(Order order, Taker taker, long wanted, List<PlanStep> steps) {
         Predicate<Book> open = book -> scheduler.usable(order, taker.work(), book);
-        long size = offers.caps.restable(taker, wanted, open);
-        if (size == 0) {
+        Map<Book, Long> most = offers.caps.restable(taker, wanted, open);
+        if (!most.isEmpty() && Collections.max(most.values()) == 0) {
             steps.add(new PlanStep.Unplaced(offers.caps.whyUnrestable(taker, open)));
             return;
         }
-        Predicate<Book> usable =
-                open.and(book -> offers.caps.most(taker, book, taker.terms().yesLimit(), size) == size);
         boolean withdrawn = order.hold() == Hold.EXPIRING;
-        RestingPlacement.Place place = resting.place(
-                order, size, usable.and(book -> liquidity.gateway(book).expiry().mayRest(order, withdrawn)));
+        RestingPlacement.Place place = largestPlace(
+                order, most, book -> liquidity.gateway(book).expiry().mayRest(order, withdrawn));
         if (place != null) {
             steps.add(new PlanStep.Rest(place.book(), place.price(), place.size()));
-        } else if (!withdrawn && resting.place(order, size, usable) == null) {
+        } else if (!withdrawn && largestPlace(order, most, book -> true) == null) {
             // An order that lacks only the time to rest has no trouble to show.
-            steps.add(new PlanStep.Unplaced(resting.whyUnplaced(order, open)));
+            steps.add(new PlanStep.Unplaced(resting.whyUnplaced(order, most)));
         }
+    }
+
+    /** It prefers a venue that no close of its trader's would have to leave. */
+    private RestingPlacement.@Nullable Place largestPlace(Order order, Map<Book, Long> most, Predicate<Book> inTime) {
+        for (long size : new TreeSet<>(most.values()).descendingSet()) {
+            Predicate<Book> usable = book -> most.getOrDefault(book, -1L) >= size && inTime.test(book);
+            RestingPlacement.Place place = resting.place(order, size, usable);
+            if (place != null) {
+                Predicate<Book> clear = book -> !offers.caps.closes().inTheWay(order, book, size);
+                return clear.test(place.book())
+                        ? place
+                        : Objects.requireNonNullElse(resting.place(order, size, usable.and(clear)), place);
+            }
+        }
+        return null;
     }
 
     private boolean youngTaker(Child child) {

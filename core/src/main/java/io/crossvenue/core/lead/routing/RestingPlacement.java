@@ -16,6 +16,7 @@ import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -70,8 +71,9 @@ public final class RestingPlacement {
                 : best;
     }
 
-    /** Why {@link #place} found none. */
-    public Hold whyUnplaced(Order order, Predicate<Book> usable) {
+    /** Why {@link #place} found none, given the most that each usable book may take. */
+    public Hold whyUnplaced(Order order, Map<Book, Long> most) {
+        Predicate<Book> usable = most::containsKey;
         List<Book> listed = liquidity.books(order).stream()
                 .filter(book -> book.state() != Book.State.UNLISTED)
                 .toList();
@@ -86,8 +88,8 @@ public final class RestingPlacement {
         } else if (listed.stream().anyMatch(usable)) {
             return listed.stream()
                             .filter(usable)
-                            .allMatch(
-                                    book -> order.free() < liquidity.rules(book).minRestingSize())
+                            .allMatch(book -> most.getOrDefault(book, 0L)
+                                    < liquidity.rules(book).minRestingSize())
                     ? Hold.BELOW_MIN_SIZE
                     : Hold.NO_PRICE;
         }

@@ -13,6 +13,7 @@ import io.crossvenue.core.lead.liquidity.ChildEffects;
 import io.crossvenue.core.lead.liquidity.Liquidity;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.OrderEdit;
+import io.crossvenue.core.ledger.StalledAmendments;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.market.Market;
 import io.crossvenue.core.money.Dollars;
@@ -218,8 +219,8 @@ public final class Routing implements Decisions.Decider {
         if (!order.isFinal()) {
             OrderWork work = scheduler.workOf(order);
             allowance.renew(order);
-            List<PlanStep.Wait> planned = tend(proposals.order(number), work);
-            waits.renew(proposals.order(number), work, planned);
+            List<PlanStep.Wait> planned = tend(asRouted(number), work);
+            waits.renew(asRouted(number), work, planned);
             closes.decided(proposals.order(number), planned);
             scheduler.decided(work);
         }
@@ -233,6 +234,10 @@ public final class Routing implements Decisions.Decider {
             recalls.heldBack().remove(order);
             reserved.release(order, finished);
         }
+    }
+
+    private Order asRouted(long number) {
+        return StalledAmendments.asRouted(proposals.order(number));
     }
 
     /** Returns the waits of the order's plan, if it has one. */
@@ -255,7 +260,7 @@ public final class Routing implements Decisions.Decider {
         } else if (routes && inTime && !listener.deskCaughtUp()) {
             scheduler.later(order, work, RETRY_NS);
         } else if (routes && inTime) {
-            return route(proposals.order(order.number()), work);
+            return route(asRouted(order.number()), work);
         } else if (routes && !hasOpenChild(order)) {
             stop(order, Stop.TIME_UP);
         } else if (order.hold() != null && !hasPendingChild(order)) {
@@ -271,16 +276,16 @@ public final class Routing implements Decisions.Decider {
             moves.end(order, work);
             work.backFromMove = true;
         }
+        if (order.atChildCap() && !order.terms().immediate()) {
+            holds.capped(order, work);
+            return List.of();
+        }
         long size = caps.routable(order) - work.waiting.blockedSize();
         if (size <= 0 || (!tactics.tradesPastUnknown() && hasPendingChild(order))) {
             return List.of();
         }
         if (order.atChildCap()) {
-            if (order.terms().immediate()) {
-                stop(order, Stop.CHILD_CAP);
-            } else {
-                holds.capped(order, work);
-            }
+            stop(order, Stop.CHILD_CAP);
             return List.of();
         }
         List<PlanStep> plan = planInTurn(order, work, size, hadItsTurn);

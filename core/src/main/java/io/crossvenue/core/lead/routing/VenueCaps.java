@@ -12,6 +12,7 @@ import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.PassedOver;
 import io.crossvenue.core.plan.Offer;
 import io.crossvenue.core.plan.Planner;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -56,15 +57,15 @@ record VenueCaps(Proposals proposals, Liquidity liquidity, YieldingCloses closes
         return held(taker, book) < size ? PassedOver.Why.NOT_HELD : PassedOver.Why.NO_FUNDS;
     }
 
-    /** The largest part of this size that one of the usable books may take to rest. It is the whole size if none is usable. */
-    long restable(Taker taker, long size, Predicate<Book> usable) {
-        long most = -1;
+    /** The part of this size that each of the usable books may take to rest. */
+    Map<Book, Long> restable(Taker taker, long size, Predicate<Book> usable) {
+        Map<Book, Long> parts = new LinkedHashMap<>();
         for (Book book : liquidity.books(taker.contract(), taker.terms())) {
-            if (most < size && usable.test(book)) {
-                most = Math.max(most, most(taker, book, taker.terms().yesLimit(), size));
+            if (usable.test(book)) {
+                parts.put(book, most(taker, book, taker.terms().yesLimit(), size));
             }
         }
-        return most < 0 ? size : most;
+        return parts;
     }
 
     /** Why nothing is {@link #restable}. */

@@ -113,6 +113,11 @@ final class YieldingCloses {
         }
     }
 
+    /** Whether a close would have to leave before the order could send so much to the book. */
+    boolean inTheWay(Order order, Book book, long size) {
+        return !order.terms().options().reduceOnly() && size > room(order.key(), order.terms(), book);
+    }
+
     /** The most that an ordinary order may plan for the book. It has no bound while the order can wait for closes to leave. */
     long mostBeside(Taker taker, Book book) {
         long room = room(taker.key(), taker.terms(), book);
