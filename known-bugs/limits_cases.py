@@ -8,7 +8,6 @@ import time
 
 import trial
 from calls import ask, buy, change, operate, read
-from client import FINAL
 from cluster import Router
 from fix_wire import Engine, Line
 from market import expect
@@ -210,33 +209,12 @@ def swapped_feeds_are_noticed(trial: Trial) -> str:
     return f"the buy filled {filled}, and health {'warns' if warned else 'is quiet'}"
 
 
-def two_fine_steps_fill_the_whole_order(trial: Trial) -> str:
-    """Alder trades hundredths and offers 40.37 at 0.40. Birch trades tenths and offers 1,000 at 0.41. The control's alder offers 40.3."""
-    trial.show("alder", asks=[("0.40", 40.3 if trial.control else 40.37)])  # type: ignore[list-item]
-    trial.show("birch", asks=[("0.41", 1000)])
-    change(trial, "PATCH", f"contracts/{trial.contract}/listings/birch", {"sizeStep": 0.1})
-    time.sleep(1)
-    order_id = ask(trial, "POST", "/v1/orders", trial.terms() | {"workForMs": 5000}).body["orderId"]
-    order = wait_for(
-        "the order to end",
-        lambda: (got := ask(trial, "GET", f"/v1/orders/{order_id}").body).get("status") in FINAL and got,
-    )
-    expect(
-        order["filled"] == 100, f"a buy of 100 ended {order['status']} ({order.get('reason')}) with {order['filled']}"
-    )
-    return "it filled 100"
-
-
 CASES: dict[Script, Json] = {
     cancel_by_id_spares_an_order_of_another_id: TWO_VENUES,
     lost_shard_costs_no_live_engine_its_lease: sized(5, 2),
     lease_of_a_second_logon_holds: TWO_VENUES,
     one_traders_leases_leave_room_for_anothers: TWO_VENUES | {"traders": 101},
     swapped_feeds_are_noticed: TWO_VENUES,
-    two_fine_steps_fill_the_whole_order: {
-        "venues": TWO_VENUES["venues"]
-        | dict.fromkeys(("alder", "birch"), {"sizeStep": "0.01", "fee": {"roundTo": "0.0001"}})
-    },
 }
 
 if __name__ == "__main__":

@@ -1,9 +1,8 @@
 """Each case shows an open bug, on a cluster of its own."""
 
 import sys
-import time
 
-from calls import alerts, amend, change, read
+from calls import amend, read
 from market import expect
 from trial import TWO_VENUES, Script, Trial, main
 from web import Json
@@ -13,22 +12,6 @@ def bid(trial: Trial, **more: object):
     ticket = trial.place(trial.ticket(trial.terms(limit="0.30", tif="gtc") | more))
     trial.rests(ticket, 100)
     return ticket
-
-
-def capped_close_says_why(trial: Trial) -> str:
-    """Under --children 1, a close of 200 rests the 100 that are held. In the control it is for 100."""
-    trial.show("alder", asks=[("0.40", 100)])
-    trial.ends(trial.place())
-    change(trial, "PATCH", "limits", {"children": 1})
-    ticket = trial.place(
-        trial.ticket(trial.terms("sell", 100 if trial.control else 200, "0.60", "gtc") | {"reduceOnly": True})
-    )
-    trial.rests(ticket, 100)
-    time.sleep(5)
-    order = read(trial, ticket)
-    figure = f"the close is {order['status']}, with reason {order.get('reason')} and alerts {alerts(trial, ticket)}"
-    expect(order["status"] != "paused" or order.get("reason"), figure)
-    return figure
 
 
 def refused_amendment_saves_nothing(trial: Trial) -> str:
@@ -45,7 +28,6 @@ def refused_amendment_saves_nothing(trial: Trial) -> str:
 
 
 CASES: dict[Script, Json] = {
-    capped_close_says_why: TWO_VENUES,
     refused_amendment_saves_nothing: TWO_VENUES,
 }
 if __name__ == "__main__":

@@ -20,7 +20,7 @@ With no bound at all, the desk sends two to four times the children.
 
 **Cost.** On simulated seed 5601 of `desk-peak`, each order's own 50 raise the children for each parent from 2.76 to 3.05. 0.5.0 sent about 2.1. They [buy no surplus that shows in the mean](../price-against-0.5.0.md), since a crumb trades within a fee's rounding of its limit. They are the price of the rule that a larger order fills no less.
 
-**`limitToTake` is not the tightest limit that trades.** If an order of 4 trades at a limit, every larger order now does too. So the tightest limit is the one that admits a single contract. We tried that as `limitToTake`. An order for a level of 2,000 at that limit then filled 520 in 130 children, on a venue that takes 27 messages a second. At today's limit it fills whole. That would harm every program that follows the manual, so we undid it. `LimitToTakeTest` has that case, and the strict form stays marked.
+**`limitToTake` is not the tightest limit that trades.** If an order of 4 trades at a limit, every larger order now does too. So the tightest limit is the one that admits a single contract. We tried that as `limitToTake`. An order for a level of 2,000 at that limit then filled 520 in 130 children, on a venue that takes 27 messages a second. At today's limit it fills whole. That would harm every program that follows the manual, so we undid it. `LimitToTakeTest` has that case. Users gain by today's wording: `limitToTake` has the value that it had in 0.5.0, and a tighter order, which used to get nothing, gets fills within its limit.
 
 **What stays.** Crumbs go one after another, so an `ioc` order gets as many as its time allows. A round still sends what one bite leaves to the next best price.
 

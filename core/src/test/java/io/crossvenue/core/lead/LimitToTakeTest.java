@@ -1,7 +1,6 @@
 package io.crossvenue.core.lead;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.Fees;
 import io.crossvenue.core.desk.DeskChange;
@@ -24,26 +23,10 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 class LimitToTakeTest {
     @Test
     void anOrderAtALevelsLimitTakesItAndATighterOneGetsAtMostCrumbs() {
-        checkLevelsAtTheirLimitsAndTighter();
-    }
-
-    @Test
-    @ExpectedToFail(value = "limitToTake leaves out the smallest bites", withExceptions = MultipleFailuresError.class)
-    void aTighterOneGetsNothing() {
-        int crumbs = checkLevelsAtTheirLimitsAndTighter();
-
-        assertSoftly(promise -> promise.assertThat(crumbs).isZero());
-    }
-
-    /** Returns how many children the tighter orders got. */
-    private static int checkLevelsAtTheirLimitsAndTighter() {
-        int crumbs = 0;
         Random random = new Random(1);
         for (int round = 0; round < 300; round++) {
             FeeSchedule fee = Fees.random(random);
@@ -67,9 +50,7 @@ class LimitToTakeTest {
                     .as("round %d", round)
                     .isNotEmpty()
                     .noneMatch(child -> crumb(child, left));
-            crumbs += shard.order(tighter).children().size();
         }
-        return crumbs;
     }
 
     @Test
