@@ -117,7 +117,7 @@ export async function deliver(method, path, body, { inDoubt = false, seen, onRep
   const isNew = unusedIds.delete(id);
   const headers = { ...decidedNow(seen), ...(id && !isNew && { "Crossvenue-May-Repeat": "true" }) };
   const giveUpAt = Date.now() + REPEAT_FOR_MS;
-  let refusal = "";
+  let [refusal, code] = ["", ""];
   // The wall clock, read just before each attempt, so that a laptop that wakes does not send an old order.
   while (Date.now() < giveUpAt) {
     try {
@@ -127,14 +127,14 @@ export async function deliver(method, path, body, { inDoubt = false, seen, onRep
       inDoubt ||= error.unknown;
       if (isNew && (!inDoubt || error.neverEntered)) unusedIds.add(id);
       if (!inDoubt || error.neverEntered || error.partlySaved || error.code === "lost") throw error;
-      if (error.judged) refusal = `. A repeat was refused: ${error.message}`;
+      if (error.judged) [refusal, code] = [`. A repeat was refused: ${error.message}`, error.code];
       // Only a submit gets a final answer by waiting.
       if (error.judged && !body?.enterBy) break;
     }
     onRepeat?.();
     await pause();
   }
-  throw new ApiError(NO_ANSWER, `no router confirmed this, so it may or may not have been saved${refusal}`);
+  throw new ApiError(NO_ANSWER, `no router confirmed this, so it may or may not have been saved${refusal}`, code);
 }
 
 /** Fills a path's gaps, escaped. @param {TemplateStringsArray} parts @param {string[]} values */

@@ -14,6 +14,7 @@ export class Poll {
   #timer = 0;
   #waiting = false;
   #again = false;
+  #answered = false;
   #options;
 
   /**
@@ -24,6 +25,7 @@ export class Poll {
    * @param {(answer: T) => void} options.show
    * @param {(detail: string) => void} [options.refused] shows why the question itself was refused
    * @param {() => void} [options.lapsed] hears that what is on show may be out of date
+   * @param {(detail: string) => void} [options.neverAnswered] shows why there is nothing to show yet
    */
   constructor(options) {
     this.#options = options;
@@ -34,7 +36,7 @@ export class Poll {
 
   /** Asks now. The question has changed, so an answer that is on its way is dropped. */
   async restart() {
-    const { panels, everyMs, load, show, refused, lapsed } = this.#options;
+    const { panels, everyMs, load, show, refused, lapsed, neverAnswered } = this.#options;
     const lapse = () => {
       panels.forEach(markStale);
       lapsed?.();
@@ -56,6 +58,7 @@ export class Poll {
         const answer = await request;
         if (!current()) return;
         panels.forEach(markFresh);
+        this.#answered = true;
         show(answer);
       } catch (caught) {
         if (!current()) return;
@@ -65,6 +68,7 @@ export class Poll {
           refused(error.message);
         } else {
           lapse();
+          if (!this.#answered) neverAnswered?.(error.message);
           pauseMs = Math.min(everyMs, RETRY_MS);
         }
         if (error.status === undefined) reportError(error);

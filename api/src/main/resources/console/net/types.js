@@ -64,7 +64,7 @@
  * @property {string | null} averageNetPrice
  * @property {(Level & {fee: string})[]} children
  *
- * @typedef {Split & Comparison & {reason?: string}} Quote
+ * @typedef {Split & Comparison & {reason?: string, restsAt?: string}} Quote
  * @typedef {Comparison & {order: Order, seen: Level[], history: Step[]}} Explanation
  * @typedef {{at: string, event: string, childId?: string, text: string}} Step
  *
@@ -91,6 +91,7 @@
  * @property {string} halt
  * @property {boolean} selfHalted
  * @property {"" | "rejecting" | "silent"} trouble
+ * @property {boolean} takesChildren
  * @property {number} roundTripMs
  * @property {number} openChildren
  *

@@ -78,7 +78,7 @@ export function askToSwitch(kill, on) {
         await deliver("PUT", "/v1/admin/kills", { ...kill, on }, { seen, onRepeat: repeating });
       } catch (caught) {
         const error = /** @type {import("../net/api.js").ApiError} */ (caught);
-        if (on) error.message = failedKill(error);
+        error.message = on ? failedKill(error) : failedResume(error);
         throw error;
       } finally {
         onSwitched();
@@ -88,10 +88,14 @@ export function askToSwitch(kill, on) {
 }
 
 /** @param {import("../net/api.js").ApiError} error */
-function failedKill({ message, unknown, judged }) {
+function failedKill({ message, unknown, judged, code }) {
+  if (code === "overtaken") return "A later resume has overtaken this kill, so it is not in force. Confirm again if you still want it.";
   const cause = message.replace(/\.$/, "");
   return `${unknown ? cause : `Nothing was killed: ${cause}`}. ${judged ? "" : wayOut()}`;
 }
+
+/** A router's advice in an outage is for a kill. @param {import("../net/api.js").ApiError} error */
+const failedResume = ({ message }) => message.replace(/To turn a switch on.*/, "Confirm again once shard 0 has a leader.");
 
 function wayOut() {
   const pull = `crossvenue admin pull ${routers.reach === "unreachable" ? "ROUTER" : routers.status.id}`;

@@ -13,7 +13,7 @@ const ANSWERS = { "not-found": "Not found", "shut-out": "Not found, and shut out
 /** @typedef {import("../net/types.js").UnknownChild} UnknownChild */
 
 /** @param {UnknownChild} child */
-const lastAnswer = ({ lastAnswer: said, answerAgeMs = 0 }) => (said ? `${ANSWERS[said]}, ${duration(answerAgeMs)} ago` : "None");
+export const lastAnswer = ({ lastAnswer: said, answerAgeMs = 0 }) => (said ? `${ANSWERS[said]}, ${duration(answerAgeMs)} ago` : "None");
 
 /** Whether its venue does not have the child, and cannot rule it out. @param {UnknownChild} child */
 export const isLost = ({ ageMs, lastAnswer: said }) => ageMs >= STUCK_MS && (said === "not-found" || said === "shut-out");

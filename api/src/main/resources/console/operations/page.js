@@ -15,6 +15,7 @@ import { showVenues } from "./venue-health.js";
 
 /** Long enough to read an alert before clicking its order. */
 const ALERTS_HELD_MS = 10_000;
+const ALERTS_KEPT = 100;
 
 /** @typedef {import("../net/types.js").Health} Health */
 
@@ -61,12 +62,14 @@ export function startOperations(onKillChange) {
 function showAlerts({ shards, unreachable }) {
   const alerts = shards.flatMap((shard) => shard.alerts).sort((a, b) => Date.parse(b.at) - Date.parse(a.at));
   const partial = unreachable.length > 0;
+  const cut = shards.some((shard) => shard.alerts.length >= ALERTS_KEPT);
   const crossed = shards.flatMap((shard) => shard.crossedListings).map(({ contract, venue }) => `${contract} on ${venue}`);
   const advice = 'Correct them, or run "crossvenue admin confirm CONTRACT VENUE".';
   redraw(
     byId("alerts-body"),
     tag("p.problem", crossed.length > 0 && excerpt(`Crossed listings, which orders do not use: ${crossed.join(", ")}.`), crossed.length > 0 && ` ${advice}`),
     tag("p.problem", partial && alerts.length > 0 && "Without those of the shards that do not answer."),
+    tag("p.faint", cut && `Older ones have been dropped if a shard had over ${ALERTS_KEPT} of one kind.`),
     record(alerts, "Alert", partial ? "Not known." : "No alerts."),
   );
 }

@@ -4,6 +4,7 @@ import { hasStopped } from "../trade/words.js";
 import { ask, field } from "../ui/dialog.js";
 import { button, element, fill, say, tag } from "../ui/dom.js";
 import { capitalised, count } from "../ui/format.js";
+import { lastAnswer } from "./lost-children.js";
 
 /** How long an immediate order sends children, unless it says. */
 const WORK_FOR_MS = 5000;
@@ -14,7 +15,12 @@ const SETTLING_MS = 5000;
  * Asks for the venue's word on a stuck child, and ends the child with it.
  * @param {import("../net/types.js").UnknownChild} child
  */
-export function askToSettle({ childId, venue, trader }) {
+export function askToSettle(child) {
+  const { childId, venue, trader } = child;
+  const answer = child.lastAnswer
+    ? `Last answer from ${venue} when this opened: ${lastAnswer(child).toLowerCase()}.`
+    : `${venue} has given no answer, so the child may be live.`;
+  const mayBeLive = !child.lastAnswer || child.lastAnswer === "live";
   const about = tag("p", "Loading the child…");
   const fills = tag("div");
   const route = /** @type {HTMLInputElement} */ (element("input", { type: "checkbox", name: "route" }));
@@ -24,7 +30,7 @@ export function askToSettle({ childId, venue, trader }) {
 
   /** @param {import("../net/types.js").Order} order */
   function offerRouting(order) {
-    const why = whyNotRoutable(order);
+    const why = whyNotRoutable(order) || (mayBeLive && "the child could fill as well");
     if (!why) return true;
     [route.checked, route.disabled] = [false, true];
     say(routeText, `The rest of the order cannot be routed: ${why}.`);
@@ -45,6 +51,7 @@ export function askToSettle({ childId, venue, trader }) {
     title: `Settle ${childId} by hand?`,
     content: [
       about,
+      tag(mayBeLive ? "p.notice.bad" : "p", answer),
       tag("p.notice.warn", `Ask ${venue} first. Settling cancels the rest of the order, unless you have it routed.`),
       field("Who at the venue confirmed it, and how", { name: "note", required: true, maxlength: 500 }),
       fills,

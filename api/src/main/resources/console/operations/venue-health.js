@@ -7,10 +7,11 @@ import { askToSwitch } from "./kill-switch.js";
 import { gapsOf, killsAnywhere, named } from "./shard-kills.js";
 
 /** @typedef {import("../net/types.js").VenueHealth} VenueHealth */
-/** @typedef {{name: string, views: VenueHealth[], whole: boolean, killed: boolean, deskKilled: boolean, killedEverywhere: boolean, halt: string}} Line */
+/** @typedef {{name: string, views: VenueHealth[], whole: boolean, killed: boolean, deskKilled: boolean, killedEverywhere: boolean, halt: string, hasRejected: boolean}} Line */
 
 /** What a shard gives as a venue's `halt` when only the switch, or the venue itself, stops it. */
 const OTHER_STOPS = ["the kill switch is on", "the venue has halted trading"];
+const REJECTING_ALERT = /has rejected \d+ children in a row/;
 
 /** @type {import("../ui/table.js").Column<Line>[]} */
 const COLUMNS = [
@@ -37,6 +38,7 @@ export function showVenues(health) {
     whole: unreachable.length === 0,
     killed: kills.some((kill) => kill.scope === "venue" && kill.name === name),
     halt: views.find(({ halt }) => halt && !OTHER_STOPS.includes(halt))?.halt ?? "",
+    hasRejected: shards.some(({ alerts }) => alerts.some(({ by, text }) => by === name && REJECTING_ALERT.test(text))),
     deskKilled: kills.some(({ scope }) => scope === "desk"),
     killedEverywhere: [{ scope: "desk" }, { scope: "venue", name }].some((kill) => !gapsOf(kill, health)),
   }));
@@ -66,7 +68,7 @@ function slowest(views) {
 }
 
 /** @param {Line} line */
-function routing({ views, killed, halt, deskKilled, killedEverywhere }) {
+function routing({ views, killed, halt, deskKilled, killedEverywhere, hasRejected }) {
   // A venue that contradicts itself is also switched off, so that every shard stops using it.
   if (halt) return tag("div", state("bad", "Halted"), " ", excerpt(halt));
   const kill = killedEverywhere ? "Killed" : "Killed, but not confirmed on every shard";
@@ -76,7 +78,10 @@ function routing({ views, killed, halt, deskKilled, killedEverywhere }) {
   if (killed || deskKilled) return state(killedEverywhere ? "bad" : "warn", kill);
   if (views.some((view) => view.trouble === "silent")) return state("bad", "Not answering");
   if (views.some((view) => view.trouble === "rejecting")) return state("bad", "Rejecting every child");
-  return views.some((view) => view.loggedOn && view.feedLive) ? state("good", "In use") : state("warn", "Left out");
+  if (!views.some((view) => view.loggedOn && view.feedLive)) return state("warn", "Left out");
+  // A new leader has counted no rejects.
+  const unproven = hasRejected && !views.some((view) => view.takesChildren);
+  return unproven ? state("warn", "Was rejecting, and may still be") : state("good", "In use");
 }
 
 /** @param {Line} line */

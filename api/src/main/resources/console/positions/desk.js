@@ -1,6 +1,6 @@
 import { get } from "../net/api.js";
 import { Poll } from "../net/poll.js";
-import { byId, inputById } from "../ui/dom.js";
+import { byId, inputById, tag } from "../ui/dom.js";
 import { capitalised, count, money, NONE, time } from "../ui/format.js";
 import { redraw } from "../ui/redraw.js";
 import { table } from "../ui/table.js";
@@ -11,12 +11,12 @@ import { moneyOrNone, PROFIT, signed } from "./columns.js";
 import { askForContract } from "./contract-life.js";
 import { askForStatement } from "./statement.js";
 
-/** @type {import("../ui/table.js").Column<{venue: string, cash: string | null, free: string | null, asOf: string | null}>[]} */
+/** @type {import("../ui/table.js").Column<{venue: string, cash: string | null, free: string | null, asOf: string | null, silence: string}>[]} */
 const BALANCES = [
   { title: "Venue", cell: (row) => venueLabel(row.venue) },
   { title: "Cash", style: "number", cell: (row) => moneyOrNone(row.cash) },
   { title: "Free", style: "number", cell: (row) => moneyOrNone(row.free) },
-  { title: "Reported", cell: (row) => (row.asOf ? time(row.asOf) : "Reports none") },
+  { title: "Reported", cell: (row) => (row.asOf ? time(row.asOf) : row.silence) },
 ];
 
 /** Shows the desk's largest exposures and each venue's cash. They ask for nothing while they are hidden. */
@@ -26,18 +26,24 @@ export function startDeskPositions() {
     panels: [byId("exposure")],
     everyMs: 3000,
     load: () => get("/v1/admin/positions", { by: by(), limit: "100" }),
-    show: ({ positions }) => {
+    show: (/** @type {{positions: import("./columns.js").Position[]}} */ { positions }) => {
       /** @type {import("../ui/table.js").Column<import("./columns.js").Position>[]} */
       const columns = [
         { title: capitalised(by()), cell: (row) => row[by()] ?? NONE },
-        { title: "Exposure", style: "number", cell: (row) => money(row.exposure) },
+        { title: "Exposure", style: "number", cell: (row) => (row.unmarked ? "At most " : "") + money(row.exposure) },
         { title: "YES held", style: "number", cell: (row) => signed(row.size) },
         ...PROFIT,
         { title: "No mark", style: "number", cell: (row) => (row.unmarked ? count(row.unmarked) : "") },
         { title: "No cost", style: "number", cell: (row) => (row.uncosted ? count(row.uncosted) : "") },
       ];
-      redraw(byId("exposure-body"), table(columns, positions, "The desk has no positions."));
+      const note = "With no mark, a contract counts as a dollar. Rows that have no mark at all come last.";
+      redraw(
+        byId("exposure-body"),
+        tag("p.faint", positions.some(({ unmarked }) => unmarked) && note),
+        table(columns, positions.toSorted((a, b) => Number(isUnvalued(a)) - Number(isUnvalued(b))), "The desk has no positions."),
+      );
     },
+    neverAnswered: (why) => redraw(byId("exposure-body"), tag("p.empty", `Not known: ${why}.`)),
   });
   byId("close-for").addEventListener("click", () => askToCloseForTrader(() => exposure.refresh()));
   byId("adjust").addEventListener("click", () => askToAdjust(() => exposure.refresh()));
@@ -48,7 +54,19 @@ export function startDeskPositions() {
   new Poll({
     panels: [byId("balances")],
     everyMs: 1000,
-    load: () => get("/v1/admin/balances"),
-    show: ({ balances }) => redraw(byId("balances-body"), table(BALANCES, balances)),
+    load: () => Promise.all([get("/v1/admin/balances"), get("/v1/admin/health")]),
+    show: ([{ balances }, health]) => {
+      const rows = balances.map((/** @type {{venue: string}} */ row) => ({ ...row, silence: silenceOf(row.venue, health) }));
+      redraw(byId("balances-body"), table(BALANCES, rows));
+    },
   }).restart();
+}
+
+/** @param {import("./columns.js").Position} row */
+const isUnvalued = ({ unmarked, unrealized }) => Boolean(unmarked) && unrealized === null;
+
+/** Why a venue has no balance. A new leader knows none until it has logged on. @param {string} venue @param {import("../net/types.js").Health} health */
+function silenceOf(venue, { shards }) {
+  const loggedOn = shards.some(({ venues }) => venues.some((view) => view.name === venue && view.loggedOn));
+  return loggedOn ? "Reports none" : "Disconnected";
 }

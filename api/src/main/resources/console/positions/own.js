@@ -1,6 +1,6 @@
 import { get } from "../net/api.js";
 import { Poll } from "../net/poll.js";
-import { button, byId, say } from "../ui/dom.js";
+import { button, byId, say, tag } from "../ui/dom.js";
 import { money, price } from "../ui/format.js";
 import { redraw } from "../ui/redraw.js";
 import { table } from "../ui/table.js";
@@ -46,6 +46,7 @@ export function startOwnPositions() {
       say(byId("retired-total"), `Realized in retired contracts: ${money(page.retired.realized)}`);
       redraw(byId("own-positions-body"), table(columns, page.positions, "You have no positions.", (row) => row.contract));
     },
+    neverAnswered: (why) => redraw(byId("own-positions-body"), tag("p.empty", `Not known: ${why}.`)),
   });
   byId("more-positions").addEventListener("click", () => {
     cursor = nextCursor;

@@ -89,6 +89,7 @@ function report({ by, total, rows, nextCursor }) {
     figures([...totals, ["As of", time(routers.now())]]),
     rows.length > 0 && tag("div.charts", ...CHARTS.map((kind) => chart(kind, by, rows.slice(0, CHARTED_MAX)))),
     table([{ title: capitalised(by), style: "name", cell: (row) => row[by] }, ...columns], rows, "Nothing was routed."),
+    by === "venue" && tag("p.empty", "An order's saving goes to the venues that filled it, even where another venue's price made it."),
     nextCursor !== null && tag("p.empty", `These are the ${rows.length} largest. "crossvenue admin execution" has the rest.`),
   ];
 }

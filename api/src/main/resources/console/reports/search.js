@@ -2,6 +2,7 @@
 
 import { get } from "../net/api.js";
 import { openOrder } from "../trade/order-dialog.js";
+import { statusLabel } from "../trade/words.js";
 import { button, byId, fill, formById, tag } from "../ui/dom.js";
 import { capitalised, count, price, time } from "../ui/format.js";
 import { table } from "../ui/table.js";
@@ -19,7 +20,7 @@ const COLUMNS = [
   { title: "Limit", style: "number", cell: (order) => price(order.limit) },
   { title: "Traded", style: "number", cell: (order) => count(order.traded.size) },
   { title: "Net price", style: "number", cell: (order) => price(order.traded.averageNetPrice) },
-  { title: "Status", cell: (order) => capitalised(order.status) },
+  { title: "Status", cell: statusLabel },
 ];
 
 export function startSearch() {
@@ -45,6 +46,7 @@ export function startSearch() {
   form.addEventListener("submit", (event) => {
     event.preventDefault();
     const filter = /** @type {Record<string, string>} */ (Object.fromEntries(new FormData(form)));
+    for (const name of ["trader", "contract"]) filter[name] = filter[name].trim();
     for (const end of ["from", "to"]) filter[end] &&= new Date(filter[end]).toISOString();
     show(filter, "");
   });

@@ -1,15 +1,19 @@
 import { deliver } from "../net/api.js";
 import { ask } from "../ui/dialog.js";
-import { byId, tag } from "../ui/dom.js";
+import { byId, say, tag } from "../ui/dom.js";
 import { counted } from "../ui/format.js";
 
 /** The dialog opens with the focus on Back, so a stray Enter cancels nothing. @param {import("./orders.js").Orders} orders */
 export function startCancelAll(orders) {
-  byId("cancel-all").addEventListener("click", () =>
+  const open = tag("span");
+  const recount = () => say(open, counted(orders.openCount, "open order"));
+  orders.addEventListener("change", () => open.isConnected && recount());
+  byId("cancel-all").addEventListener("click", () => {
+    recount();
     ask({
       title: "Cancel all your orders?",
       content: [
-        tag("p", `You have ${counted(orders.openCount, "open order")}. This cancels every one, whatever the filter shows and wherever it was entered.`),
+        tag("p", "You have ", open, ". This cancels every one, whatever the filter shows and wherever it was entered."),
         tag("p.faint", "Each may fill until its venues confirm."),
       ],
       verb: "Cancel all",
@@ -19,6 +23,6 @@ export function startCancelAll(orders) {
           if (error.partlySaved) error.message = `${error.message.replace(/\.$/, "")}. Confirm again to reach the other shards.`;
           throw error;
         }),
-    }),
-  );
+    });
+  });
 }

@@ -4,7 +4,7 @@
 import { get } from "../net/api.js";
 import { Poll } from "../net/poll.js";
 import { byId, element, inputById, say, tag } from "../ui/dom.js";
-import { capitalised, count, counted } from "../ui/format.js";
+import { count, counted } from "../ui/format.js";
 import { focusKeys } from "../ui/keyboard.js";
 import { LongList } from "../ui/long-list.js";
 import { contractState } from "./words.js";
@@ -30,8 +30,9 @@ export function startContracts(ticket) {
   const list = new LongList({
     viewport: byId("contract-rows"),
     key: ({ name }) => name,
-    row: ({ name, title, state = "open" }) => {
-      const ended = state !== "open" && tag("span.ended", capitalised(state));
+    row: (contract) => {
+      const { name, title } = contract;
+      const ended = contractState(contract) && element("span.ended", { title: contractState(contract) }, contractState(contract));
       return element("div.row", { role: "option", title }, tag("b", name), ended, tag("span.faint", title));
     },
     onSelect: (contract) => {

@@ -29,9 +29,9 @@ export function startPreview(ticket) {
     everyMs: 500,
     load: () => {
       const terms = ticket.terms();
-      return terms && Promise.all([attempt("POST", "/v1/quotes", { body: terms }), terms, fateOfRest(terms)]);
+      return terms && Promise.all([attempt("POST", "/v1/quotes", { body: terms }), terms, fateOfRest(terms), mostTraded(terms)]);
     },
-    show: ([{ body: quote }, terms, fate]) => redraw(body, ...describe(quote, terms, fate)),
+    show: ([{ body: quote }, terms, fate, most]) => redraw(body, ...describe(quote, terms, fate, most)),
     refused: (detail) => redraw(body, tag("p.problem", detail)),
   });
 
@@ -64,14 +64,30 @@ async function fateOfRest({ contract, timeInForce, workForMs, venues }) {
   };
 }
 
-/** @param {Quote} quote @param {Terms} terms @param {(size: number) => string} fateOf */
-function describe(quote, terms, fateOf) {
-  if (terms.postOnly) return [tag("p.empty", `A post-only order takes nothing. It would ${fateOf(terms.size)}.`)];
-  const left = terms.size - quote.filled;
+/** A reduce-only order trades no more than its venues hold. @param {Terms} terms */
+async function mostTraded({ contract, side, outcome, size, reduceOnly, venues }) {
+  if (!reduceOnly) return { size, note: "" };
+  const [{ byVenue = {}, openBuy = 0, openSell = 0 } = {}] = (await get("/v1/positions", { contract })).positions;
+  const sellsYes = (side === "sell") === (outcome === "yes");
+  const held = Object.entries(byVenue)
+    .filter(([venue]) => venues?.includes(venue) ?? true)
+    .reduce((sum, [, part]) => sum + Math.max(0, sellsYes ? part : -part), 0);
+  const others = sellsYes ? openSell : openBuy;
+  const note = `Only ${count(held)} can be closed${others > 0 ? ", less what your open orders close" : ""}.`;
+  return { size: Math.min(size, held), note: size > held - others ? note : "" };
+}
+
+/** @param {Quote} quote @param {Terms} terms @param {(size: number) => string} fateOf @param {{size: number, note: string}} most */
+function describe(quote, terms, fateOf, most) {
+  if (terms.postOnly) {
+    const at = quote.restsAt ? `, at ${price(quote.restsAt)}` : "";
+    return [tag("p.empty", `A post-only order takes nothing. It would ${fateOf(most.size)}${at}. ${most.note}`)];
+  }
+  const left = Math.round(100 * (most.size - quote.filled)) / 100;
   const fate = fateOf(left);
   const passedOver = tag("p.faint", passedOverSentence(quote));
   if (quote.filled === 0)
-    return [tag("p.empty", `${shortfallSentence(quote)} The order would ${fate}.`), passedOver];
+    return [tag("p.empty", `${shortfallSentence(quote)} The order would ${fate}. ${most.note}`), passedOver];
   return [
     figures([
       ["Fills now", count(quote.filled)],
@@ -79,7 +95,7 @@ function describe(quote, terms, fateOf) {
       ["Fees", money(quote.fees)],
       [terms.side === "buy" ? "You pay" : "You get", money(quote.total)],
     ]),
-    tag("p", savingSentence(quote, "Saves", "Costs"), left > 0 && ` The other ${count(left)} would ${fate}.`),
+    tag("p", savingSentence(quote, "Saves", "Costs"), left > 0 && ` The other ${count(left)} would ${fate}.`, ` ${most.note}`),
     splitBar(quote.children, terms.size),
     table(COLUMNS, quote.children),
     passedOver,

@@ -187,7 +187,7 @@ export function passedOverSentence({ passedOver, waits = [], paidForSpeed = "0" 
  */
 export function savingSentence({ bestSingleVenue: best, saving, comparedSize }, better, worse) {
   if (!best) return "No single venue had size that the order could use.";
-  const rival = `${best.venue} alone, on ${count(comparedSize)} (it had ${count(best.size)} within the limit).`;
+  const rival = `${best.venue} alone, on ${count(comparedSize)} (it could fill ${count(best.size)}).`;
   if (Math.abs(micros(saving)) < 5000) return `Same as ${rival}`;
   const amount = money(saving.replace("-", ""));
   return micros(saving) > 0

@@ -1,7 +1,6 @@
 package io.crossvenue.api.http;
 
 import io.crossvenue.api.ApiThread;
-import io.crossvenue.api.http.Problem.HttpCode;
 import io.crossvenue.api.json.DeskJson;
 import io.crossvenue.api.json.HealthJson;
 import io.crossvenue.api.json.JsonFields;
@@ -60,9 +59,7 @@ final class ClusterCalls {
     /** A leader's report comes with its desk. With none, health tells only what the calls that need no key do. */
     private ShardReports checked(HttpCall call, ShardReports reports) {
         Front front = apiThread.front();
-        if (!call.keyValidIn(front.desk())) {
-            throw new Problem(HttpCode.BAD_KEY, "the key has been revoked");
-        }
+        call.requireKeyValidIn(front.desk());
         return front.knowsKeys()
                 ? reports
                 : reports.withheld("it has a leader, but keys cannot be checked until every shard has");

@@ -1,7 +1,6 @@
 package io.crossvenue.api.http;
 
 import io.crossvenue.api.ApiThread;
-import io.crossvenue.api.http.Problem.HttpCode;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.RefusalCode;
 import io.crossvenue.router.call.SpanStart;
@@ -228,22 +227,22 @@ final class FillExport {
 
     /** Completes when the rows are in the socket, or the socket has closed. It tells whether there were any. */
     private CompletableFuture<Boolean> send(Callable<String> work, boolean heartbeat) {
-        if (!call.keyValidIn(front.desk())) {
-            return CompletableFuture.failedFuture(new Problem(HttpCode.BAD_KEY, "the key has been revoked"));
-        }
-        return call.offLoop(work).thenCompose(rows -> {
-            if (response.closed()) {
-                return CompletableFuture.completedFuture(false);
-            }
-            if (!response.headWritten()) {
-                writeHead();
-            }
-            String text = rows.isEmpty() && heartbeat ? "\n" : rows;
-            Future<Void> written = text.isEmpty() ? Future.succeededFuture() : response.write(text);
-            return written.onFailure(failure -> readerGone = true)
-                    .map(!rows.isEmpty())
-                    .toCompletionStage();
-        });
+        return CompletableFuture.completedFuture(front.desk())
+                .thenAccept(call::requireKeyValidIn)
+                .thenCompose(valid -> call.offLoop(work))
+                .thenCompose(rows -> {
+                    if (response.closed()) {
+                        return CompletableFuture.completedFuture(false);
+                    }
+                    if (!response.headWritten()) {
+                        writeHead();
+                    }
+                    String text = rows.isEmpty() && heartbeat ? "\n" : rows;
+                    Future<Void> written = text.isEmpty() ? Future.succeededFuture() : response.write(text);
+                    return written.onFailure(failure -> readerGone = true)
+                            .map(!rows.isEmpty())
+                            .toCompletionStage();
+                });
     }
 
     private void writeHead() {

@@ -79,6 +79,15 @@ final class HttpCall {
                 && (owner.seesAll() || !was.seesAll());
     }
 
+    /** Throws a {@link Problem} unless {@link #keyValidIn}. A key whose trader has only lost a role is still good for other calls. */
+    void requireKeyValidIn(Desk desk) {
+        if (!keyValidIn(desk)) {
+            throw desk.traderWithKeyHash(keyHash) == null
+                    ? new Problem(Problem.HttpCode.BAD_KEY, "the key has been revoked")
+                    : new Problem(Problem.HttpCode.FORBIDDEN, "your role changed during this call");
+        }
+    }
+
     String path(String name) {
         return Objects.requireNonNull(routed().pathParam(name));
     }

@@ -51,9 +51,7 @@ final class OrderBatch {
 
     /** All of the body is read first, so that bad input changes nothing. */
     private CompletableFuture<HttpAnswer> sendNow(HttpCall call) {
-        if (!call.keyValidIn(front.desk())) {
-            throw new Problem(Problem.HttpCode.BAD_KEY, "the key was revoked while the batch waited for its turn");
-        }
+        call.requireKeyValidIn(front.desk());
         JsonFields body = call.body("cancel", "amend", "submit");
         Trader trader = call.trader();
         List<Change> cancels = read(body, "cancel", List.of("orderId"), item -> cancel(trader, item));

@@ -48,7 +48,7 @@ public final class ChangeSummary {
                     "traders",
                     put.traders(),
                     trader -> trader.name()
-                            + (trader.seesAll() ? " (" + Words.of(trader.role()) + ")" : "")
+                            + " (" + Words.of(trader.role()) + ")"
                             + trader.keyHashes().stream()
                                     .map(hash -> " with key " + DeskJson.keyId(hash))
                                     .collect(Collectors.joining())

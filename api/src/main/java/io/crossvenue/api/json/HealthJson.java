@@ -66,6 +66,7 @@ public final class HealthJson {
                 .text(
                         "trouble",
                         venue.trouble() == null ? "" : venue.trouble().name().toLowerCase(Locale.ROOT))
+                .flag("takesChildren", venue.takesChildren())
                 .millis("roundTripMs", venue.roundTripMicros())
                 .number("openChildren", venue.openChildren());
     }

@@ -12,6 +12,7 @@ import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.desk.Role;
 import io.crossvenue.core.desk.Trader;
+import io.crossvenue.router.front.Front;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.http.HttpResponse;
@@ -45,6 +46,19 @@ class RevokedKeyTest {
             server.front.onConfirm = () -> server.front.change("operator", REVOKE);
 
             assertThat(server.call(method, path, ALICE, "").statusCode()).isEqualTo(401);
+        }
+    }
+
+    @Test
+    void aDemotionDuringACallIsNotCalledARevocation() {
+        try (TestServer server = new TestServer()) {
+            DeskChange swap = new DeskChange.PutTraders(List.of(
+                    new Trader("bob", Role.OPERATOR, List.of(), Limits.UNSET),
+                    new Trader("operator", Role.TRADER, List.of(), Limits.UNSET)));
+            server.front.onOpenPage =
+                    from -> server.front.change("operator", swap).thenApply(desk -> new Front.Page(List.of(), null));
+
+            assertThat(server.get("/v1/admin/fills", OPERATOR).body()).contains("403", "role changed");
         }
     }
 

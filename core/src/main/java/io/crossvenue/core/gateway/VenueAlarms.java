@@ -37,6 +37,7 @@ public final class VenueAlarms {
 
     private long rejects;
     private int rejectsInARow;
+    private boolean anyTaken;
     private long rejectedNs;
     private @Nullable Long lateSinceNs;
     private int unanswered;
@@ -61,6 +62,11 @@ public final class VenueAlarms {
         return rejectsInARow >= REJECTS_IN_A_ROW && time.nowNs() - rejectedNs < LAPSE_NS ? Trouble.REJECTING : null;
     }
 
+    /** Whether it has taken a child from this leader, and has not been rejecting every child since. */
+    public boolean takesChildren() {
+        return anyTaken && rejectsInARow < REJECTS_IN_A_ROW;
+    }
+
     /** The children that the venue has rejected in this term, for any reason. */
     public long rejects() {
         return rejects;
@@ -70,6 +76,7 @@ public final class VenueAlarms {
     void firstWord(VenueReport.Found report) {
         if (report.state() != ChildState.REJECTED) {
             rejectsInARow = 0;
+            anyTaken = true;
             lateSinceNs = null;
             return;
         }

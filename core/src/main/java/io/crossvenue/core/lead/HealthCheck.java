@@ -99,6 +99,7 @@ public final class HealthCheck {
                 whyStopped(committed, name, halted),
                 halted,
                 gateway.alarms().trouble(),
+                gateway.alarms().takesChildren(),
                 gateway.recentRoundTripNs() / 1_000,
                 gateway.watched(),
                 gateway.childrenSent(),

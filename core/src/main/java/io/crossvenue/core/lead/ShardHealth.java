@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param oldestPaused the first hundred paused orders, oldest first
  * @param unknownChildren those that have waited 100 ms or more for an answer
  * @param oldestUnknown the first hundred of them, oldest first
- * @param alerts the last hundred corrections, the last hundred settlements by hand and the last hundred others, newest first
+ * @param alerts the last hundred of each kind, newest first
  * @param lostHistory what was lost, what may be missing and how to go on; empty unless that has stopped trading
  * @param uncheckedVenues those that have yet to list their children after a start with no witness
  * @param unknownSymbols the first hundred
@@ -56,6 +56,7 @@ public record ShardHealth(
             String whyStopped,
             boolean halted,
             VenueAlarms.@Nullable Trouble trouble,
+            boolean takesChildren,
             long roundTripMicros,
             int openChildren,
             long childrenSent,

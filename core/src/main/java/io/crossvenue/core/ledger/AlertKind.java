@@ -4,5 +4,7 @@ package io.crossvenue.core.ledger;
 public enum AlertKind {
     OTHER,
     CORRECTION,
-    SETTLEMENT
+    SETTLEMENT,
+    /** Releases up to 0.5.0 counted these as corrections. */
+    NEW_PRICE
 }

@@ -19,8 +19,12 @@ final class TradeAlerts {
         List<Note> earlier = ledger.alerts();
         for (int i = old.corrections().size(); i < draft.corrections().size(); i++) {
             Correction correction = draft.corrections().get(i);
+            boolean newPrice =
+                    correction.kind() == Correction.Kind.PRICE && ledger.rules().atLeast(LedgerRules.FROM_0_6);
             String whose = " (" + old.key().trader() + ", " + old.key().contract() + ")";
-            ledger.alert(alert(draft, correction.trade(), correction.describe() + whose), AlertKind.CORRECTION);
+            ledger.alert(
+                    alert(draft, correction.trade(), correction.describe() + whose),
+                    newPrice ? AlertKind.NEW_PRICE : AlertKind.CORRECTION);
         }
         for (int i = old.fills().size(); i < draft.fills().size(); i++) {
             Fill trade = draft.fills().get(i);

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -80,6 +81,38 @@ abstract class ConsoleFixture {
     void restBuy() {
         browser.click("#ticket [value=gtc]");
         browser.type("#ticket [name=size]", "50", TAB, "0.45", ENTER);
+    }
+
+    /** Sets a venue's book, and waits until the routers show it. */
+    void offer(String venue, String contract, String bids, String asks) {
+        cluster.setBook(venue, contract, bids, asks);
+        Browser.eventually(() -> assertThat(operate("GET", "/v1/books/" + contract, null)
+                        .get(asks.isEmpty() ? "bids" : "asks")
+                        .findValuesAsText("venue"))
+                .contains(venue));
+    }
+
+    void submit(int trader, String contract, String side, int size, String limit, String timeInForce, String venue) {
+        cluster.call(
+                0,
+                "POST",
+                "/v1/orders",
+                cluster.key(trader),
+                Map.of(
+                        "clientOrderId",
+                        UUID.randomUUID().toString(),
+                        "contract",
+                        contract,
+                        "side",
+                        side,
+                        "size",
+                        size,
+                        "limit",
+                        limit,
+                        "timeInForce",
+                        timeInForce,
+                        "venues",
+                        List.of(venue)));
     }
 
     /** Newest first. */

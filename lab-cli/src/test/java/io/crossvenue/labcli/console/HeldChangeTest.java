@@ -7,6 +7,7 @@ import static org.openqa.selenium.Keys.TAB;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.crossvenue.labcli.TestCluster;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -149,5 +150,26 @@ class HeldChangeTest extends ConsoleFixture {
         browser.click("[aria-label='Resume contract C4']");
         browser.click(CONFIRM);
         browser.sees("#kills-body", "No switch is on");
+    }
+
+    @Test
+    void aKillThatAResumeHasOvertakenSaysSo() {
+        operate("PUT", "/v1/admin/traders/T5", Map.of("role", "operator"));
+        openOperations(0, CLUSTER.info().operatorKey());
+        browser.run("window.direct = fetch");
+        browser.stall("PUT /v1/admin/kills", 1_000);
+        browser.type("#kill-name", "T4", ENTER);
+        browser.click(CONFIRM);
+        browser.sees("dialog", "The kill is not confirmed");
+        for (boolean on : List.of(true, false)) {
+            CLUSTER.call(
+                    1, "PUT", "/v1/admin/kills", CLUSTER.key(5), Map.of("scope", "trader", "name", "T4", "on", on));
+        }
+        browser.sees("#history tr", "turned off", "T4");
+        CLUSTER.call(1, "PUT", "/v1/admin/kills", CLUSTER.key(5), Map.of("scope", "trader", "name", "T4", "on", false));
+        browser.run("window.fetch = direct");
+
+        browser.sees("dialog", "A later resume has overtaken this kill");
+        assertThat(browser.texts("dialog[open]").get(0)).doesNotContain("may or may not", "pull");
     }
 }

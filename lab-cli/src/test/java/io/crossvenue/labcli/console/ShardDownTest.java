@@ -111,6 +111,25 @@ class ShardDownTest extends ConsoleFixture {
     }
 
     @Test
+    void withoutShard0AResumeAndThePositionsSayWhatTheyWaitFor() {
+        switchTrader(true);
+        openOperations(1, CLUSTER.info().operatorKey());
+        kill(0);
+        browser.sees("#kills-body", "Not known for shard 0");
+        browser.click("[aria-label='Resume trader T3']");
+        browser.click(CONFIRM);
+
+        browser.sees("dialog", "once shard 0 has a leader");
+        assertThat(browser.texts("dialog[open]").get(0)).doesNotContain("rescue");
+
+        browser.press(ESCAPE);
+        browser.click("#to-positions");
+        browser.sees("#own-positions-body", "Not known", "shard 0");
+        browser.sees("#exposure-body", "Not known", "shard 0");
+        browser.sees("#stale-banner", "Your list of orders is stale");
+    }
+
+    @Test
     void aResumeIsSavedOnceAndOverridesNoLaterKill() {
         operate("PUT", "/v1/admin/traders/T5", Map.of("role", "operator"));
         switchDesk(CLUSTER.info().operatorKey(), true);
