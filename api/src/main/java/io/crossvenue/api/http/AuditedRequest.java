@@ -4,10 +4,8 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
-import io.crossvenue.api.ApiThread;
 import io.crossvenue.api.audit.AuditEntry;
 import io.crossvenue.api.json.JsonOut;
-import io.crossvenue.core.desk.Desk;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
@@ -41,31 +39,6 @@ record AuditedRequest(String method, String uri, byte[] terms, HttpAnswer answer
             "submit",
             "order");
 
-    AuditedRequest(String method, String uri, byte[] terms, HttpAnswer answer) {
-        this(method, uri, terms, answer, true);
-    }
-
-    /** Any cell of a sheet may hold a key that no desk knows yet. */
-    static AuditedRequest ofSheet(String method, String uri, HttpAnswer answer) {
-        return new AuditedRequest(method, uri, new byte[0], answer, false);
-    }
-
-    /** The desk is the one that the request met, which still has a key that the request revoked. */
-    void record(ApiThread apiThread, long arrivedNs, Desk desk, String keyHash, ConnectionWatch connection) {
-        long arrivedMicros = apiThread.front().clockMicros() - (apiThread.loop().nowNs() - arrivedNs) / 1_000;
-        apiThread
-                .audit()
-                .add(new AuditEntry(
-                        arrivedMicros,
-                        "http",
-                        desk,
-                        keyHash,
-                        connection.lastKey(),
-                        connection.address(),
-                        bytes(),
-                        this));
-    }
-
     @Override
     public AuditEntry shorten(AuditEntry whole) {
         HttpAnswer kept = answer.body().length() <= SHORT_ANSWER_BYTES ? answer : HttpAnswer.empty(answer.status());
@@ -73,7 +46,7 @@ record AuditedRequest(String method, String uri, byte[] terms, HttpAnswer answer
         return whole.with(brief.bytes(), (out, scrub) -> brief.write(out.flag("shortened", true), scrub));
     }
 
-    private int bytes() {
+    int bytes() {
         return uri.length() + terms.length + answer.body().length();
     }
 

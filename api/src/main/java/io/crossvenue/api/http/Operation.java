@@ -41,6 +41,10 @@ record Operation(String id, Access access, Capacity.@Nullable Pool pool, int bod
         return id.equals("submitOrder");
     }
 
+    boolean takesSheet() {
+        return id.startsWith("upload");
+    }
+
     /** Whether a full router closes a spare connection for it. A trader with no stream hears nothing of their orders. */
     boolean displacesSpare() {
         return id.equals("streamOrders");

@@ -2,7 +2,6 @@ package io.crossvenue.api.http;
 
 import io.crossvenue.api.ApiThread;
 import io.crossvenue.api.metrics.Metrics;
-import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.Role;
 import io.crossvenue.core.desk.Trader;
 import io.crossvenue.router.call.Timing;
@@ -30,6 +29,7 @@ final class QuickSubmits {
     private final OrderCalls orders;
     private final Workers workers;
     private final RequestTimes times;
+    private final RequestRecords records;
     private final CompletableFuture<Boolean> drained = new CompletableFuture<>();
     private int unanswered;
     private boolean stopping;
@@ -41,6 +41,7 @@ final class QuickSubmits {
         intake = new Intake(apiThread.loop());
         orders = new OrderCalls(apiThread.front());
         times = new RequestTimes(metrics, OrderCalls.SUBMIT);
+        records = new RequestRecords(apiThread, OrderCalls.SUBMIT, true);
     }
 
     /** Whether it is a submit with no header on which Vert.x or the routes would act. */
@@ -72,7 +73,8 @@ final class QuickSubmits {
             byte[] body,
             Consumer<HttpAnswer> send) {
         long startNs = apiThread.loop().nowNs();
-        Desk desk = apiThread.front().desk();
+        RequestRecords.Open record = records
+        .new Open("POST", Routes.ORDERS, body, startNs, apiThread.front().desk(), keyHash, watch);
         unanswered++;
         watch.working(true);
         Runnable place = () -> {};
@@ -91,7 +93,7 @@ final class QuickSubmits {
             giveBack.run();
             watch.answered();
             send.accept(sent);
-            new AuditedRequest("POST", "/v1/orders", body, sent).record(apiThread, startNs, desk, keyHash, watch);
+            record.answered(sent);
             times.record(sent.status(), apiThread.loop().nowNs() - startNs);
             if (--unanswered == 0 && stopping) {
                 drained.complete(true);

@@ -45,12 +45,14 @@ final class RequestGate implements Handler<RoutingContext> {
     private final ApiThread apiThread;
     private final LocalRouter local;
     private final RequestTimes times;
+    private final RequestRecords records;
 
     RequestGate(Operation operation, ApiThread apiThread, LocalRouter local, Metrics metrics) {
         this.local = local;
         this.operation = operation;
         this.apiThread = apiThread;
         times = new RequestTimes(metrics, operation.id());
+        records = new RequestRecords(apiThread, operation.id(), !operation.takesSheet());
     }
 
     @Override
@@ -87,6 +89,11 @@ final class RequestGate implements Handler<RoutingContext> {
         private String keyHash = "";
         private Runnable giveBack = () -> {};
         private Timing timing = Timing.NONE;
+        private RequestRecords.@Nullable Open record;
+
+        /** Its answer, while its body is read only for the audit trail. */
+        private @Nullable RuntimeException refusal;
+
         private boolean byRescuer;
         private boolean working;
         private boolean answered;
@@ -109,7 +116,15 @@ final class RequestGate implements Handler<RoutingContext> {
                     refuseUnknownKey();
                     return;
                 }
-                admit(Objects.requireNonNull(authorize()));
+                try {
+                    admit(Objects.requireNonNull(authorize()));
+                } catch (Problem refused) {
+                    if (!changes() || operation.takesSheet()) {
+                        throw refused;
+                    }
+                    refusal = refused;
+                    request.exceptionHandler(cutOff -> work());
+                }
             }
             // A WebSocket's upgrade needs a request that has not been read yet, and no GET has a use for a body.
             if (isRead()) {
@@ -240,6 +255,10 @@ final class RequestGate implements Handler<RoutingContext> {
             if (answered) {
                 return;
             }
+            if (refusal != null) {
+                fail(refusal);
+                return;
+            }
             working = true;
             watch.working(operation.isSubmit());
             try {
@@ -250,6 +269,9 @@ final class RequestGate implements Handler<RoutingContext> {
                 }
                 // Again, since the key may have been revoked while a slow body arrived.
                 Trader trader = authorize();
+                if (changes()) {
+                    record = openRecord();
+                }
                 Capacity.Pool pool = operation.pool();
                 if (pool != null) {
                     giveBack = pool.take(trader == null ? "" : trader.name());
@@ -353,16 +375,17 @@ final class RequestGate implements Handler<RoutingContext> {
             return answer;
         }
 
-        private void audit(HttpAnswer answer) {
-            String method = request.method().name();
-            AuditedRequest audited = operation.id().startsWith("upload")
-                    ? AuditedRequest.ofSheet(method, request.uri(), answer)
-                    : new AuditedRequest(method, request.uri(), body.getBytes(), answer);
-            audited.record(apiThread, startNs, deskOnArrival, byRescuer ? AuditEntry.RESCUE_KEY : keyHash, watch);
+        private RequestRecords.Open openRecord() {
+            // Any cell of a sheet may hold a key that no desk knows yet, and a body that broke off may end in half of
+            // one.
+            byte[] terms = operation.takesSheet() || !request.isEnded() ? new byte[0] : body.getBytes();
+            String sender = byRescuer ? AuditEntry.RESCUE_KEY : keyHash;
+            return records
+            .new Open(request.method().name(), request.uri(), terms, startNs, deskOnArrival, sender, watch);
         }
 
         void fail(RuntimeException failure) {
-            finish(answerTo(failure), null);
+            finish(answerTo(refusal == null ? failure : refusal), null);
         }
 
         private HttpAnswer answerTo(Throwable failure) {
@@ -394,7 +417,7 @@ final class RequestGate implements Handler<RoutingContext> {
             }
             answer.send(request.response());
             if (changes()) {
-                audit(answer);
+                (record == null ? openRecord() : record).answered(answer);
             }
             if (watch.clientGone()
                     && !request.response().ended()

@@ -2,26 +2,44 @@ package io.crossvenue.api.http;
 
 import static io.crossvenue.api.http.ScriptedFront.OPERATOR;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.contentOf;
 
 import io.crossvenue.api.audit.AuditEntry;
 import io.crossvenue.api.audit.AuditFiles;
+import io.crossvenue.api.json.ChangeSummary;
+import io.crossvenue.api.json.DeskJson;
 import io.crossvenue.config.Keys;
+import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.Limits;
+import io.crossvenue.core.desk.Role;
+import io.crossvenue.core.desk.Trader;
+import java.io.File;
 import java.io.IOException;
+import java.io.PrintStream;
+import java.net.Socket;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.Queue;
+import java.util.Scanner;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@Timeout(120)
 class AuditedRequestTest {
     private static final String CHOSEN = "q8Zf/K2mXw7+Lp4vT9cB1nY6hJ3dS5gA0eRuIo==";
 
@@ -114,11 +132,111 @@ class AuditedRequestTest {
                 .anyMatch(line -> line.contains("\"trader\":\"rescue.key\"") && line.contains("\"status\":201"));
     }
 
+    static Stream<String> writingRoutes() throws IOException {
+        return TestServer.JSON
+                .readTree(AuditedRequestTest.class.getResourceAsStream("/openapi.json"))
+                .path("paths")
+                .propertyStream()
+                .filter(path -> !path.getKey().equals("/v1/quotes"))
+                .flatMap(path -> Stream.of("POST", "PUT", "PATCH", "DELETE")
+                        .filter(method -> path.getValue().has(method.toLowerCase(Locale.ROOT)))
+                        .map(method -> method + " " + path.getKey().replaceAll("\\{[^}]*}", "1")));
+    }
+
+    @ParameterizedTest
+    @MethodSource("writingRoutes")
+    void aRequestHasOneLineAfterAStopWhetherOrNotItWasAnswered(String route) throws IOException {
+        CompletableFuture<Boolean> taken = new CompletableFuture<>();
+        server.front.onConfirm = () -> never(taken);
+        server.front.onSubmit = () -> never(taken);
+
+        String trail = trailOf(() -> CompletableFuture.anyOf(
+                        taken,
+                        server.send(server.request(
+                                route.split(" ", -1)[0], route.split(" ", -1)[1], OPERATOR, TestServer.ORDER)))
+                .join());
+
+        assertThat(trail).containsOnlyOnce(route).contains("\"trader\":\"operator\"");
+        assertThat(trail.contains("\"status\":504")).isEqualTo(taken.isDone());
+    }
+
+    @ParameterizedTest
+    @MethodSource("writingRoutes")
+    void aRequestWhoseKeyIsRevokedOnItsWayIsRefusedInItsSendersName(String route) throws IOException {
+        try (Socket caller = server.raw(route + " HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer " + OPERATOR
+                + "\r\nExpect: 100-continue\r\nContent-Length: 2\r\n\r\n")) {
+            Scanner answers = new Scanner(caller.getInputStream(), StandardCharsets.UTF_8);
+            assertThat(answers.nextLine()).contains("100");
+            Trader other = new Trader("other", Role.OPERATOR, List.of("a".repeat(64)), Limits.UNSET);
+            server.onLoop(() -> {
+                server.front
+                        .change("operator", new DeskChange.PutTraders(List.of(other)))
+                        .join();
+                server.front
+                        .change("other", new DeskChange.RevokeKey("operator", ""))
+                        .join();
+            });
+            PrintStream rest = new PrintStream(caller.getOutputStream(), true, StandardCharsets.UTF_8);
+
+            String trail = trailOf(() -> {
+                rest.print("{}");
+                assertThat(answers.findWithinHorizon("HTTP/1.1 \\d{3}", 0)).endsWith("401");
+            });
+
+            assertThat(trail).containsOnlyOnce(route).contains("\"trader\":\"operator\"");
+        }
+    }
+
+    @Test
+    void aForbiddenRequestKeepsItsTerms() throws IOException {
+        assertThat(trailOf(
+                        () -> server.call("PATCH", "/v1/admin/limits", ScriptedFront.ALICE, "{\"position\":987654}")))
+                .contains("\"status\":403", "alice", "987654");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRequestFromBeforeTheFirstDeskIsWrittenOnceKeysCanBeTold(boolean deskComes) throws IOException {
+        Desk desk = server.front
+                .change("operator", new DeskChange.AddKey("bob", Keys.hash(CHOSEN)))
+                .join();
+        server.front.desk = Desk.EMPTY;
+
+        String trail = trailOf(() -> {
+            server.call("POST", "/v1/orders?key=" + CHOSEN, ScriptedFront.ALICE, TestServer.ORDER);
+            if (deskComes) {
+                server.front.desk = desk;
+                File file = folder.resolve("1970-01-01.jsonl").toFile();
+                while (!file.exists() || !contentOf(file).contains("POST")) {
+                    LockSupport.parkNanos(10_000_000);
+                }
+            }
+        });
+
+        assertThat(trail).contains("\"status\":503", "keyId").doesNotContain("K2mX");
+        assertThat(trail.contains("alice") && trail.contains("clientOrderId")).isEqualTo(deskComes);
+    }
+
+    @Test
+    void theHistoryNamesAKeyThatASheetGave() {
+        DeskChange sheet = new DeskChange.PutTraders(
+                List.of(new Trader("risk", Role.OPERATOR, List.of(Keys.hash(CHOSEN)), Limits.UNSET)));
+
+        assertThat(ChangeSummary.of(sheet))
+                .contains(DeskJson.keyId(Keys.hash(CHOSEN)))
+                .doesNotContain(Keys.hash(CHOSEN));
+    }
+
+    private static <T> CompletableFuture<T> never(CompletableFuture<Boolean> asked) {
+        asked.complete(true);
+        return new CompletableFuture<>();
+    }
+
     private String trailOf(Runnable calls) throws IOException {
         try (AuditFiles files = new AuditFiles(folder, folder.resolve("open"), () -> 0)) {
             server.trail = files;
             calls.run();
-            server.get("/v1/me", OPERATOR); // Its thread has then recorded the last of them.
+            server.onLoop(() -> {}); // Its thread has then recorded the last of them.
         }
         return Files.readString(folder.resolve("1970-01-01.jsonl"));
     }

@@ -3,6 +3,7 @@ package io.crossvenue.api.http;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.crossvenue.api.ApiThread;
+import io.crossvenue.api.audit.AuditEntry;
 import io.crossvenue.api.audit.AuditTrail;
 import io.crossvenue.api.metrics.Metrics;
 import io.crossvenue.config.Keys;
@@ -33,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -79,7 +81,17 @@ final class TestServer implements LocalRouter, AutoCloseable {
 
     private ApiThread apiThread(EventLoop loop) {
         eventLoop = eventLoop == null ? loop : eventLoop;
-        return new ApiThread(host.adopt(loop), front, host.newRandom()).with(entry -> trail.add(entry));
+        return new ApiThread(host.adopt(loop), front, host.newRandom()).with(new AuditTrail() {
+            @Override
+            public void add(AuditEntry entry) {
+                trail.add(entry);
+            }
+
+            @Override
+            public Consumer<AuditEntry> open(AuditEntry unfinished) {
+                return trail.open(unfinished);
+            }
+        });
     }
 
     static JsonNode json(HttpResponse<String> answer) throws IOException {
