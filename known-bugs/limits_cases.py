@@ -7,11 +7,11 @@ import threading
 import time
 
 import trial
-from calls import ask, buy, change, operate, read
+from calls import buy, operate
 from cluster import Router
 from fix_wire import Engine, Line
 from market import expect
-from outages import Wide, bid, leads
+from outages import Wide, leads
 from procs import wait_for
 from trial import TWO_VENUES, Script, Trial, comes_true, config_of, contract_of_each_shard, main, shut_down
 from web import Json
@@ -38,23 +38,6 @@ def lose_shard(trial: Trial, lost: int) -> list[Router]:
     for shard in homes.keys() - (set() if trial.control else {lost}):
         wait_for(f"a leader of shard {shard}", lambda: any(leads(router, shard) for router in living))
     return living
-
-
-def cancel_by_id_spares_an_order_of_another_id(trial: Trial) -> str:
-    """A bid is amended under the id 7. A submit under that id is given up with a cancel by id. The control's amendment has another id."""
-    trial.rests(ticket := bid(trial), 100)
-    amended = ask(
-        trial, "PATCH", f"/v1/orders/{ticket.order_id}", {"amendId": "a7" if trial.control else "7", "limit": "0.46"}
-    )
-    expect(amended.status == 202, f"the amendment got {amended}, so nothing can be staged")
-    answer = ask(trial, "DELETE", f"/v1/orders?contract={trial.contract}&clientOrderId=7")
-    time.sleep(2)
-    order = read(trial, ticket)
-    expect(
-        order["status"] == "working",
-        f"no order has the clientOrderId 7, its cancel got {answer.status}, and {order['clientOrderId']} is {order['status']}",
-    )
-    return f"the cancel got {answer.status}, and the bid works on"
 
 
 class LeasedEngine(Engine):
@@ -153,37 +136,6 @@ def lease_of_a_second_logon_holds(trial: Trial) -> str:
     return "the bid went with its lease"
 
 
-def one_traders_leases_leave_room_for_anothers(trial: Trial) -> str:
-    """A hundred traders take their 100 leases each, and an operator kills them all and revokes their keys. Another trader begins a first lease.
-    In the control they take 99 each."""
-
-    def take(trader: str) -> None:
-        for number in range(99 if trial.control else 100):
-            wait_for(
-                "a lease",
-                lambda: (
-                    trial.cluster.routers[0]
-                    .http.call("PUT", f"/v1/leases/C{number}", {"ttlMs": 86_400_000}, trial.cluster.keys[trader])
-                    .status
-                    in (200, 429)
-                ),
-                every=0.2,
-            )
-
-    threads = [threading.Thread(target=take, args=(trader,)) for trader in trial.traders[1:101]]
-    for thread in threads:
-        thread.start()
-    for thread in threads:
-        thread.join()
-    for trader in trial.traders[1:101]:
-        change(trial, "PUT", "kills", {"scope": "trader", "name": trader, "on": True})
-        operate(trial, "DELETE", f"traders/{trader}/keys")
-    time.sleep(3)
-    answer = ask(trial, "PUT", "/v1/leases/quoter", {"ttlMs": 60_000})
-    expect(answer.status == 200, f"a trader's first lease got {answer}")
-    return "the lease began"
-
-
 def swapped_feeds_are_noticed(trial: Trial) -> str:
     """The cluster's file has alder's and birch's `feed` the wrong way round. Either a buy finds alder's offer, or the operator is told.
     The control's file is right."""
@@ -210,10 +162,8 @@ def swapped_feeds_are_noticed(trial: Trial) -> str:
 
 
 CASES: dict[Script, Json] = {
-    cancel_by_id_spares_an_order_of_another_id: TWO_VENUES,
     lost_shard_costs_no_live_engine_its_lease: sized(5, 2),
     lease_of_a_second_logon_holds: TWO_VENUES,
-    one_traders_leases_leave_room_for_anothers: TWO_VENUES | {"traders": 101},
     swapped_feeds_are_noticed: TWO_VENUES,
 }
 

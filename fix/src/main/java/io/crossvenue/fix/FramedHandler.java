@@ -3,6 +3,7 @@ package io.crossvenue.fix;
 import io.crossvenue.platform.Connection;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,6 +62,11 @@ public abstract class FramedHandler implements Connection.Handler {
     /** Bytes written that the socket has not yet taken. */
     public final long backlogBytes() {
         return connection == null ? 0 : connection.backlogBytes();
+    }
+
+    /** See {@link Connection#quietForNs}. */
+    public final OptionalLong quietForNs() {
+        return connection == null ? OptionalLong.empty() : connection.quietForNs();
     }
 
     public final void flush() {

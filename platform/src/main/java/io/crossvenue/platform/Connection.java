@@ -1,6 +1,7 @@
 package io.crossvenue.platform;
 
 import java.nio.ByteBuffer;
+import java.util.OptionalLong;
 import java.util.function.Supplier;
 
 /** One open byte stream, used only on its loop. */
@@ -8,6 +9,11 @@ public interface Connection {
     /** The host and port of the other end, or nothing if they are not known. */
     default String remoteAddress() {
         return "";
+    }
+
+    /** How long ago bytes last reached this machine, even if they have not been read. Empty if that cannot be told. */
+    default OptionalLong quietForNs() {
+        return OptionalLong.empty();
     }
 
     /** Takes a copy of the remaining bytes and never blocks. They leave by the end of this turn of the loop. */

@@ -75,6 +75,20 @@ class FlakyRouterTest {
         assertThat(asked).hasSize(3);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lostChildrenAreSettledOnlyWhereTheirVenueCanBeAskedAfresh(boolean loggedOn) throws IOException {
+        String health = ("{'shards':[{'unknownChildren':1,'venues':[{'name':'alder','loggedOn':" + loggedOn
+                        + "}],'oldestUnknown':[{'childId':'K-1','venue':'alder','ageMs':9000,'lastAnswer':'not-found'}]}]}")
+                .replace('\'', '"');
+
+        CommandRun run =
+                run("admin settle-lost --all-on alder --note asked", exchange -> answer(exchange, 200, health));
+
+        assertThat(run.out().contains("settled")).isEqualTo(loggedOn);
+        assertThat(run.err().contains("There may be more")).isEqualTo(!loggedOn);
+    }
+
     @Test
     void aRequoteTakesAFraction() throws IOException {
         List<String> sizes = new CopyOnWriteArrayList<>();

@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,7 @@ final class Endpoint implements Connection {
     private long unreadBytes;
     private long lastDispatchNs;
     private long lastArrivalNs;
+    private long lastDataNs;
     private long retryNs;
     private boolean readingPaused;
     private boolean closed;
@@ -164,6 +166,11 @@ final class Endpoint implements Connection {
         world.at(lastArrivalNs, null, onArrival);
     }
 
+    @Override
+    public OptionalLong quietForNs() {
+        return OptionalLong.of(world.nowNs() - lastDataNs);
+    }
+
     private void arrive() {
         if (!reachable()) {
             world.virtualNetwork.stall(this);
@@ -171,6 +178,7 @@ final class Endpoint implements Connection {
         }
         long nowNs = world.horizonNs();
         while (nowNs >= retryNs && !travelling.isEmpty() && travelling.element().arrivalNs <= nowNs) {
+            lastDataNs = travelling.element().bytes == null ? lastDataNs : nowNs;
             arrived.add(travelling.remove());
         }
         if (arrived.isEmpty()) {

@@ -8,6 +8,7 @@ import io.crossvenue.core.session.SessionEpoch;
 import io.crossvenue.router.call.Timing;
 import io.crossvenue.router.front.Front;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,7 @@ final class SessionLease {
     private @Nullable SessionEpoch epoch;
     private long heardNs;
     private long renewedNs;
+    private long renewedAsOfMicros;
     private boolean resting;
     private boolean owed;
 
@@ -44,9 +46,22 @@ final class SessionLease {
 
     /** Call it before the message is handled, so that an order follows the renewal that it needs. */
     void heard() {
-        heard = line.next().ageless();
         heardNs = tasks.loop().nowNs();
-        renewSoon();
+        ReadClock.Span came = line.read();
+        // A thread that has stalled knows only that the message came since then. The kernel knows when the last one
+        // did.
+        OptionalLong quietNs =
+                came.heldAt(heardNs) && !came.resent() ? tasks.session().quietForNs() : OptionalLong.empty();
+        if (quietNs.isPresent()) {
+            came = new ReadClock.Span(heardNs - quietNs.getAsLong(), heardNs - quietNs.getAsLong(), false);
+        }
+        heard = line.next(came).ageless();
+        // The next stall may come before the rest is over.
+        if (resting && heard.wantedAtMicros() - renewedAsOfMicros > 2 * GAP_NS / 1_000) {
+            renew();
+        } else {
+            renewSoon();
+        }
     }
 
     /** The router has stopped reading the socket. Only a new Logon can show whether the engine lives, and that takes time. */
@@ -57,7 +72,6 @@ final class SessionLease {
         }
     }
 
-    @SuppressWarnings("FutureReturnValueIgnored")
     private void renewSoon() {
         owed = resting;
         if (resting) {
@@ -70,6 +84,12 @@ final class SessionLease {
                 renewSoon();
             }
         });
+        renew();
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored")
+    private void renew() {
+        renewedAsOfMicros = heard.wantedAtMicros();
         front.renewLease(lease, epoch == null ? heard : heard.in(epoch)).whenComplete((saved, failure) -> {
             if (failure == null) {
                 renewedNs = tasks.loop().nowNs();

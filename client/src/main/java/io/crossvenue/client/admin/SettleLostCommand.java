@@ -63,20 +63,30 @@ final class SettleLostCommand extends OperatorCommand {
         ObjectNode answer = body();
         answer.putArray("children").addAll(lost);
         show(answer, (out, all) -> out.table(all.path("children"), COLUMNS));
-        if (!health.path("unreachable").isEmpty()
-                || health.path("shards")
-                        .valueStream()
-                        .anyMatch(shard -> shard.path("unknownChildren").asInt()
-                                > shard.path("oldestUnknown").size())) {
+        int unknown = health.path("shards")
+                .valueStream()
+                .mapToInt(shard -> shard.path("unknownChildren").asInt())
+                .sum();
+        if (!health.path("unreachable").isEmpty() || unknown > lost.size()) {
             err().println(
-                            "There may be more: a shard did not answer, or listed only its oldest hundred. Run this again.");
+                            "There may be more: a shard did not answer, has yet to ask its venue, or listed only its oldest hundred. Run this again.");
         }
+    }
+
+    /** With no session, the last answer may be out of date, and a settlement could not ask afresh. */
+    private static boolean isLoggedOn(JsonNode shard, JsonNode venueName) {
+        return shard.path("venues")
+                .valueStream()
+                .anyMatch(each -> each.path("name").equals(venueName)
+                        && each.path("loggedOn").asBoolean());
     }
 
     private static List<ObjectNode> lostIn(JsonNode health) {
         return health.path("shards")
                 .valueStream()
-                .flatMap(shard -> shard.path("oldestUnknown").valueStream())
+                .flatMap(shard -> shard.path("oldestUnknown")
+                        .valueStream()
+                        .filter(child -> isLoggedOn(shard, child.path("venue"))))
                 .filter(child -> child.path("ageMs").asLong() >= STUCK_MILLIS
                         && List.of("not-found", "shut-out")
                                 .contains(child.path("lastAnswer").asText()))

@@ -14,6 +14,9 @@ public final class Leases {
     public static final int OF_TRADER_MAX = 100;
     public static final int LEASES_MAX = 10_000;
 
+    /** Each trader may hold so many, however many the others have. */
+    public static final int OF_TRADER_MIN = 5;
+
     private final Map<Lease.Id, Lease> live = new LinkedHashMap<>();
 
     public Leases(List<Lease> stored) {
@@ -50,10 +53,14 @@ public final class Leases {
     }
 
     private void requireRoom(String trader) {
-        if (live.keySet().stream().filter(id -> id.trader().equals(trader)).count() >= OF_TRADER_MAX) {
+        long own =
+                live.keySet().stream().filter(id -> id.trader().equals(trader)).count();
+        if (own >= OF_TRADER_MAX) {
             throw new Refusal(RefusalCode.TOO_MANY, "a trader may hold at most " + OF_TRADER_MAX + " leases");
-        } else if (live.size() >= LEASES_MAX) {
-            throw new Refusal(RefusalCode.NO_CAPACITY, "the desk already has " + LEASES_MAX + " leases");
+        } else if (own >= OF_TRADER_MIN && live.size() >= LEASES_MAX) {
+            throw new Refusal(
+                    RefusalCode.NO_CAPACITY,
+                    "the desk already has " + LEASES_MAX + " leases, so each trader may hold only " + OF_TRADER_MIN);
         }
     }
 }

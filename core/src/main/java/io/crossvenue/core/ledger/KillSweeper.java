@@ -10,6 +10,7 @@ import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Stop;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** The part of a ledger that stops the orders which a kill switch or a mass cancel covers. */
 final class KillSweeper {
@@ -41,10 +42,17 @@ final class KillSweeper {
     /** Covers no order that enters later. */
     void cancel(MassCancel cancel) {
         String trader = cancel.orders().trader();
-        if (ledger.orders().indexesOf(trader).openAbove(0) != SortedLongs.NONE) {
+        if (ledger.orders().indexesOf(trader).openAbove(0, leaseOf(cancel)) != SortedLongs.NONE) {
             kills = kills.plus(
                     new KillSweeps.Sweep(new Kill(Kill.Scope.TRADER, trader), "", 0, ledger.lastNumber(), cancel));
         }
+    }
+
+    /** In older logs, a lapse looked through all its trader's orders. */
+    private String leaseOf(@Nullable MassCancel cancel) {
+        return cancel != null && ledger.rules().atLeast(LedgerRules.FROM_0_6)
+                ? cancel.orders().lease()
+                : "";
     }
 
     /** History was lost, so every open order is stopped. */
@@ -124,7 +132,9 @@ final class KillSweeper {
                 : null;
         long number = sweep.after();
         for (int visits = 0, stops = 0; number < sweep.through(); visits++) {
-            Order next = theirs == null ? orders.openAfter(number) : orders.byNumber(theirs.openAbove(number));
+            Order next = theirs == null
+                    ? orders.openAfter(number)
+                    : orders.byNumber(theirs.openAbove(number, leaseOf(sweep.cancel())));
             if (next == null || next.number() > sweep.through()) {
                 number = sweep.through();
             } else if (visits == VISITS_MAX || stops >= most) {

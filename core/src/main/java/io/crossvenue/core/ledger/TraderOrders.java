@@ -43,6 +43,9 @@ public final class TraderOrders {
     /** Null until a reduce-only order first needs them. */
     private @Nullable UnsettledChildren unsettled;
 
+    /** The open orders that name each lease. Null until one of the trader's leases first lapses. */
+    private @Nullable Map<String, SortedLongs> byLease;
+
     TraderOrders(OrderTable table, int trader) {
         this.trader = trader;
         this.table = table;
@@ -92,6 +95,35 @@ public final class TraderOrders {
         return byNumber.keyAbove(number, state -> state == OPEN);
     }
 
+    /** The same among the orders that name this lease, or among all if it is empty. */
+    long openAbove(long number, String lease) {
+        if (lease.isEmpty()) {
+            return openAbove(number);
+        }
+        if (byLease == null) {
+            byLease = new HashMap<>();
+            below(Long.MAX_VALUE, true).forEach(this::indexLease);
+        }
+        SortedLongs leased = byLease.get(lease);
+        return leased == null ? SortedLongs.NONE : leased.keyAbove(number, state -> true);
+    }
+
+    private void indexLease(Order order) {
+        String lease = order.terms().options().lease();
+        if (byLease == null || lease.isEmpty()) {
+            return;
+        }
+        SortedLongs leased = byLease.computeIfAbsent(lease, first -> new SortedLongs());
+        if (order.isFinal()) {
+            leased.remove(order.number());
+        } else {
+            leased.put(order.number(), OPEN);
+        }
+        if (leased.keyAbove(0, state -> true) == SortedLongs.NONE) {
+            byLease.remove(lease);
+        }
+    }
+
     /** The number of the order that has this key, or 0. */
     long numberOf(OrderKey key) {
         if (key.isOfCancel()) {
@@ -123,6 +155,7 @@ public final class TraderOrders {
         long number = order.number();
         if (old == null || old.isFinal() != order.isFinal()) {
             byNumber.put(number, order.isFinal() ? FINISHED : OPEN);
+            indexLease(order);
         }
         if (unsettled != null) {
             unsettled.put(old, order);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossvenue.core.ChangeDate;
 import io.crossvenue.core.cancel.CancelAllBars.RequestName;
+import io.crossvenue.core.cancel.Lease;
 import io.crossvenue.core.cancel.MassCancel;
 import io.crossvenue.core.cancel.OrderSelection;
 import io.crossvenue.core.desk.Desk;
@@ -20,6 +21,7 @@ import io.crossvenue.core.order.Arrival;
 import io.crossvenue.core.order.Holding;
 import io.crossvenue.core.order.Note;
 import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;
@@ -208,6 +210,30 @@ class KillSweepsTest {
         }
 
         assertThat(traders()).containsExactly("T", "ann");
+    }
+
+    @Test
+    void aLapseVisitsOnlyTheOrdersOfItsLease() {
+        ledger.apply(new ShardCommand.AdoptRules(LedgerRules.FROM_0_6), 0);
+        ledger.apply(new DeskCommand.SliceKills(true), 0);
+        submit("ann", 20_000);
+
+        for (int n = 0; n < 100; n++) {
+            Lease lease = new Lease(new Lease.Id("ann", "L" + n), 1_000);
+            ledger.apply(new CancelCommand.PutLease(lease), 0);
+            if (n % 10 == 0) {
+                Terms terms = new Terms(Side.BUY, Outcome.YES, 100_00, 5_200, TimeInForce.GTC, 0)
+                        .with(OrderOptions.NONE.withLease("L" + n));
+                ledger.apply(new Command.Submit(new OrderKey("ann", "C", "L" + n), terms, FRESH, Arrival.UNSEEN), 0);
+            }
+            ledger.apply(new CancelCommand.LapseLease(lease.id()), 0);
+        }
+        for (int slice = 0; slice < 10; slice++) {
+            ledger.apply(new DeskCommand.SweepKills(8), 0);
+        }
+
+        assertThat(ledger.kills().pending()).isFalse();
+        assertThat(ledger.orders().openCount()).isEqualTo(1 + 20_000);
     }
 
     private void sweepAll() {

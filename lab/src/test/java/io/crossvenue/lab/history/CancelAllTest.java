@@ -9,9 +9,11 @@ import io.crossvenue.core.Refusal;
 import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.cancel.CancelAllBars;
 import io.crossvenue.core.cancel.OrderSelection;
+import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.OrderOptions;
+import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Status;
@@ -253,6 +255,16 @@ class CancelAllTest {
         assertThat(routers.ask(front -> front.cancelOrBar(key("open"))).order().changed())
                 .isTrue();
         routers.await(() -> routers.liveAtVenue() == 0);
+    }
+
+    @Test
+    void anAmendmentsIdCancelsNoOrder() {
+        routers.rest("open");
+        routers.ask(front ->
+                front.amend(Routers.ANN, new OrderRef.ByKey(key("open")), new Amendment("7", 0, 3_900), front.now()));
+
+        assertThat(routers.ask(front -> front.cancelOrBar(key("7"))).order()).isNull();
+        assertThat(routers.order("open").stop()).isNull();
     }
 
     @Test

@@ -17,6 +17,7 @@ import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.session.FixSession;
 import io.crossvenue.core.session.SessionEpoch;
 import io.crossvenue.router.call.Timing;
+import io.crossvenue.venue.config.VenueEvent;
 import io.crossvenue.venue.config.VenueSettings;
 import java.util.ArrayList;
 import java.util.List;
@@ -184,7 +185,7 @@ class LeaseTest {
         renew();
         routers.runFor(300);
 
-        stallAll(millis);
+        routers.stallAll(millis);
         routers.runFor(200);
         keepTrying(5_000);
 
@@ -204,14 +205,14 @@ class LeaseTest {
                 renewOnNextRouter(lease);
             }
             routers.runFor(runMillis);
-            stallAll(stallMillis);
+            routers.stallAll(stallMillis);
         }
 
         renewOnNextRouter(lease);
         int silentMillis = runMillis;
         routers.runFor(runMillis);
         while (routers.liveAtVenue() > 0 && silentMillis < 10 * ttlMillis) {
-            stallAll(stallMillis);
+            routers.stallAll(stallMillis);
             routers.runFor(runMillis);
             silentMillis += turnMillis;
         }
@@ -226,7 +227,7 @@ class LeaseTest {
         renewOnNextRouter(lease);
         routers.runFor(19_500);
 
-        stallAll(900);
+        routers.stallAll(900);
         routers.runFor(100);
         renewOnNextRouter(lease);
         routers.runFor(5_000);
@@ -332,6 +333,32 @@ class LeaseTest {
                 .isEqualTo(RefusalCode.SUPERSEDED);
     }
 
+    /** A halt keeps the quote from resting, and ends during the outage. */
+    @ParameterizedTest
+    @CsvSource({"5000, 30000, false", "60000, 90000, false", "60000, 1000, true"})
+    void afterAnOutageThatOutlastsALeaseItsOrdersWaitForARenewal(int ttlMillis, int outageMillis, boolean goesOn) {
+        Lease lease = new Lease(LEASE.id(), ttlMillis);
+        routers.ask(front -> front.renewLease(lease, front.now()));
+        routers.play(new VenueEvent.Halt((2 * ttlMillis + outageMillis / 2) / 1_000.0));
+        routers.runFor(100);
+        routers.ask(front -> front.submit(key("quote"), LEASED));
+        for (int n = 0; n < 8; n++) {
+            routers.runFor(ttlMillis / 4);
+            renewOnNextRouter(lease);
+        }
+        routers.nodes.forEach(node -> node.host.kill());
+        routers.runFor(outageMillis);
+        routers.nodes.forEach(Routers.Node::start);
+        routers.awaitReady();
+
+        routers.runFor(2_500);
+        assertThat(routers.childrenAtVenue()).isEqualTo(goesOn ? 1 : 0);
+
+        renewOnNextRouter(lease);
+        routers.runFor(2_000);
+        assertThat(routers.liveAtVenue()).isOne();
+    }
+
     private void quote() {
         renew();
         routers.ask(front -> front.submit(key("quote"), LEASED));
@@ -363,12 +390,6 @@ class LeaseTest {
         long ended = routers.ask(front -> CompletableFuture.completedFuture(front.clockMicros()));
         Timing vague = Timing.arrived(began, ended, 1, ++renewals).ageless();
         return routers.send(front -> front.renewLease(lease, vague));
-    }
-
-    private void stallAll(int millis) {
-        routers.nodes.forEach(node -> node.host.pause());
-        routers.runFor(millis);
-        routers.nodes.forEach(node -> node.host.resume());
     }
 
     private RefusalCode refusalOfSubmit(String id) {

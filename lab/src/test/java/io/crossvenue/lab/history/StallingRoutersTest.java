@@ -12,8 +12,6 @@ import io.crossvenue.core.order.TimeInForce;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** The venue keeps no expiries, so only a router's cancel ends a child. */
 class StallingRoutersTest {
@@ -24,9 +22,6 @@ class StallingRoutersTest {
     private final Routers routers = Routers.trading(1);
 
     @Test
-    @ExpectedToFail(
-            value = "a stall counts for at most a quarter of the lease",
-            withExceptions = MultipleFailuresError.class)
     void aDeadBotsOrderGoesWithinASecondAndOneStallOfItsLapse() {
         Lease lease = new Lease(new Lease.Id("ann", "bot"), 2_000);
         int stallMillis = 900;

@@ -8,12 +8,15 @@ import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -208,6 +211,13 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
                 task.run();
             }
         });
+    }
+
+    @Override
+    public OptionalLong quietForNs() {
+        return channel instanceof EpollSocketChannel socket && socket.isOpen()
+                ? OptionalLong.of(TimeUnit.MILLISECONDS.toNanos(socket.tcpInfo().lastDataRecv()))
+                : OptionalLong.empty();
     }
 
     @Override

@@ -19,6 +19,11 @@ public interface LeaderListener {
     /** The next entry cancels something, so it must not wait for others to share it. */
     default void hurry() {}
 
+    /** Whether the order's lease must be renewed before it sends another child. */
+    default boolean awaitsRenewal(Order order) {
+        return false;
+    }
+
     /** No child is sent while the ledger may lack a kill that was saved elsewhere. */
     default boolean deskCaughtUp() {
         return true;

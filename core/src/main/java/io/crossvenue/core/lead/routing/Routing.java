@@ -257,7 +257,7 @@ public final class Routing implements Decisions.Decider {
         }
         if (routes && inTime && proposals.ledger().history().holds(order)) {
             awaitHistory(order, work, leftNs);
-        } else if (routes && inTime && !listener.deskCaughtUp()) {
+        } else if (routes && inTime && (!listener.deskCaughtUp() || listener.awaitsRenewal(order))) {
             scheduler.later(order, work, RETRY_NS);
         } else if (routes && inTime) {
             return route(asRouted(order.number()), work);

@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -52,6 +53,8 @@ public final class LeaderTerm implements LeaderListener, Time {
     public final ReportBacklog reports;
     public final DeskCatchUp deskCatchUp;
 
+    private Predicate<Order> awaitsRenewal =
+            order -> !order.terms().options().lease().isEmpty();
     private final RouterContext context;
     private final LeaderFailures failures;
     private final TermGuard guard;
@@ -189,6 +192,15 @@ public final class LeaderTerm implements LeaderListener, Time {
     /** Runs the task once a majority has confirmed this leader. Unlike {@link #whenCommitted}, it hurries no entry. */
     public void whenConfirmed(Runnable task) {
         replica.confirmLeader(number, whileLeading(task));
+    }
+
+    void holdWhile(Predicate<Order> leaseIsInDoubt) {
+        awaitsRenewal = leaseIsInDoubt;
+    }
+
+    @Override
+    public boolean awaitsRenewal(Order order) {
+        return awaitsRenewal.test(order);
     }
 
     @Override

@@ -9,6 +9,8 @@ import io.crossvenue.core.cancel.Leases;
 import io.crossvenue.core.gateway.TokenBucket;
 import io.crossvenue.core.ledger.CancelCommand;
 import io.crossvenue.core.ledger.Ledger;
+import io.crossvenue.core.ledger.ShardCommand;
+import io.crossvenue.core.order.Order;
 import io.crossvenue.core.session.SessionEpoch;
 import io.crossvenue.core.session.SessionEpochs;
 import io.crossvenue.router.call.Call;
@@ -36,6 +38,9 @@ public final class LeaseKeeper {
     /** A renewal's date may be uncertain by this much, which leaves time to act on a lapse within a second. */
     private static final long DOUBT_MAX_NS = 500 * Time.MILLIS;
 
+    /** A shorter lease's next renewal comes so soon that a new leader can wait for it. */
+    private static final long LONG_NS = 20_000 * Time.MILLIS;
+
     private final RouterContext context;
     private final LeaderTerm term;
     private final Ledger committed;
@@ -47,16 +52,18 @@ public final class LeaseKeeper {
 
     private record Renewal(Timer timer, ChangeDate date) {}
 
-    /** It began at a real time, and is due at a served time. */
-    private record Timer(long beganNs, long lengthNs, long dueNs) {
+    /** It began at a real time, and is due at a served time. So much of the stalls since then has not been counted. */
+    private record Timer(long beganNs, long lengthNs, long dueNs, long forgivenNs) {
         /**
-         * A bot renews four times in a lease, so it can spare a quarter for each stall. If stalls cost nothing, a leader with
-         * many short ones would keep a dead bot's orders for their sum. Time is always left to read the renewals that waited.
+         * A bot renews four times in a lease, so it can spare a quarter for a stall. Only the longest stall is forgiven the
+         * rest, or a dead bot would keep its orders for their sum. Time is always left to read the renewals that waited.
          */
         Timer afterStall(long stoodStillNs, long realNowNs, long servedNowNs) {
-            long missedNs = Math.min(stoodStillNs, realNowNs - beganNs);
-            long spareNs = Math.min(lengthNs / 4, dueNs - servedNowNs) - ServedTime.GAP_MAX_NS;
-            return new Timer(beganNs, lengthNs, dueNs - Math.max(0, Math.min(missedNs, spareNs)));
+            long missedNs = Math.max(0, Math.min(stoodStillNs, realNowNs - beganNs));
+            long longestNs = Math.max(forgivenNs, missedNs + ServedTime.GAP_MAX_NS - lengthNs / 4);
+            long spareNs = dueNs - servedNowNs - ServedTime.GAP_MAX_NS;
+            long countedNs = Math.max(0, Math.min(missedNs - (longestNs - forgivenNs), spareNs));
+            return new Timer(beganNs, lengthNs, dueNs - countedNs, longestNs);
         }
     }
 
@@ -79,12 +86,38 @@ public final class LeaseKeeper {
         handlers.on(Call.ProlongLease.class, (caller, call) -> prolong(caller, call.lease()));
         // The last leader may have had a renewal at any time until now, so no older one may change a length.
         ChangeDate unknown = new ChangeDate(0, term.wallMicros(), 0, 0);
+        long ledNs = term.nowNs() - Math.max(0, sinceLoggedTimeMicros()) * 1_000;
         for (Lease lease : leases().all()) {
             long lengthNs = lease.ttlMillis() * Time.MILLIS;
-            Timer whole = new Timer(term.nowNs(), lengthNs, served.nowNs() + lengthNs + TAKEOVER_NS);
+            Timer whole = new Timer(ledNs, lengthNs, served.nowNs() + lengthNs + TAKEOVER_NS, 0);
             renewals.put(lease.id(), new Renewal(whole, unknown));
         }
+        term.holdWhile(this::botMayBeDead);
         look();
+    }
+
+    /** An outage can put off a lapse, but it is no sign of life. */
+    private boolean botMayBeDead(Order order) {
+        String name = order.terms().options().lease();
+        Renewal last =
+                name.isEmpty() ? null : renewals.get(new Lease.Id(order.key().trader(), name));
+        return last != null
+                && term.nowNs() - last.timer.beganNs > last.timer.lengthNs
+                && (term.wallMicros() - order.createdAtMicros()) * 1_000 > last.timer.lengthNs;
+    }
+
+    /** It shows the next leader that the shard has not been without one for as long as a lease. */
+    private void logTimeForLongLeases() {
+        long sinceNs = sinceLoggedTimeMicros() * 1_000;
+        if (renewals.values().stream()
+                .map(Renewal::timer)
+                .anyMatch(timer -> timer.lengthNs >= LONG_NS && sinceNs > timer.lengthNs / 2)) {
+            term.leader.propose(new ShardCommand.AdvanceClock(term.wallMicros()));
+        }
+    }
+
+    private long sinceLoggedTimeMicros() {
+        return term.wallMicros() - term.leader.ahead().clockMicros();
     }
 
     private void renew(Caller caller, Lease lease) {
@@ -165,6 +198,7 @@ public final class LeaseKeeper {
                     .map(Map.Entry::getKey)
                     .toList()
                     .forEach(this::lapse);
+            logTimeForLongLeases();
         }
     }
 
@@ -192,7 +226,7 @@ public final class LeaseKeeper {
 
     private Timer timerOfAge(Lease lease, long ageNs) {
         long lengthNs = lease.ttlMillis() * Time.MILLIS;
-        return new Timer(term.nowNs() - ageNs, lengthNs, served.before(ageNs) + lengthNs);
+        return new Timer(term.nowNs() - ageNs, lengthNs, served.before(ageNs) + lengthNs, 0);
     }
 
     private Leases leases() {

@@ -243,7 +243,9 @@ public final class OrderHandler {
         OrderKey key = call.key();
         OrderSearch search = new OrderSearch(ahead().ids(), key.trader(), new OrderRef.ByKey(key));
         search(caller, search, (inMemory, stored) -> {
-            if (inMemory == null && stored.isEmpty()) {
+            Order found = inMemory == null ? stored.orElse(null) : inMemory;
+            // The search also finds an order by the id of one of its amendments.
+            if (found == null || !found.key().equals(key)) {
                 bar(caller, key);
             } else {
                 stop(caller, result(search, inMemory, stored), null);

@@ -1,0 +1,27 @@
+package io.crossvenue.core.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.crossvenue.core.cancel.Lease;
+import io.crossvenue.core.cancel.Leases;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class LeaseRoomTest {
+    @Test
+    void eachTraderHasRoomForAFewHoweverManyTheOthersHold() {
+        Leases leases = new Leases(IntStream.range(0, Leases.LEASES_MAX)
+                .mapToObj(n -> lease("T" + n / Leases.OF_TRADER_MAX, n))
+                .toList());
+
+        for (int n = 0; n < Leases.OF_TRADER_MIN; n++) {
+            assertThat(leases.put(lease("late", n))).isTrue();
+        }
+        assertThatThrownBy(() -> leases.put(lease("late", 99))).hasMessageContaining("the desk already has");
+    }
+
+    private static Lease lease(String trader, int number) {
+        return new Lease(new Lease.Id(trader, "L" + number), 1_000);
+    }
+}
