@@ -11,7 +11,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells operators of a venue that rejects every child or answers nothing. Routing goes round such a venue by itself, so
+ * Tells operators of a venue that rejects every child, answers nothing, or lacks what its feed shows. Routing goes round such a venue by itself, so
  * the only other sign would be that orders pay more.
  */
 public final class VenueAlarms {
@@ -30,6 +30,11 @@ public final class VenueAlarms {
     /** Rejects stop showing this long after the last. A trouble that comes and goes raises no more alerts than that. */
     private static final long LAPSE_NS = 60_000 * Time.MILLIS;
 
+    /** A fast market makes a crowd miss together, but not for long. */
+    private static final int MISSES_IN_A_ROW = 3;
+
+    private static final long MISSING_NS = 1_500 * Time.MILLIS;
+
     private final Time time;
     private final Consumer<String> alert;
     /** When each trouble was last seen. */
@@ -40,6 +45,9 @@ public final class VenueAlarms {
     private boolean anyTaken;
     private long rejectedNs;
     private @Nullable Long lateSinceNs;
+    private int missesInARow;
+    private long missingSinceNs;
+    private @Nullable Long missesToldNs;
     private int unanswered;
     private long unansweredSinceNs;
 
@@ -95,6 +103,24 @@ public final class VenueAlarms {
                         + why + ". Orders go to the other venues, perhaps at worse prices");
             }
         }
+    }
+
+    public void shownSizeWasThere() {
+        missesInARow = 0;
+    }
+
+    /** The child went back for size that the feed still showed, and found none again. */
+    public void shownSizeWasMissing(String childId) {
+        long nowNs = time.nowNs();
+        missingSinceNs = missesInARow == 0 ? nowNs : missingSinceNs;
+        if (++missesInARow < MISSES_IN_A_ROW || nowNs - missingSinceNs < MISSING_NS) {
+            return;
+        }
+        if (missesToldNs == null || nowNs - missesToldNs >= LAPSE_NS) {
+            alert.accept("keeps filling nothing of the size that its feed shows, as for " + childId
+                    + ". Check that its feed address and its symbols are right");
+        }
+        missesToldNs = nowNs;
     }
 
     /** A new logon does not end the count, since a venue may take logons and nothing else. */

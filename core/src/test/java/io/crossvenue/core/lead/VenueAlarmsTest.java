@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.gateway.VenueAlarms.Trouble;
 import io.crossvenue.core.order.ChildState;
+import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Note;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.TimeInForce;
@@ -17,6 +18,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Operators hear of a venue that is logged on and of no use. */
@@ -117,6 +119,32 @@ class VenueAlarmsTest {
 
         assertThat(shard.order(orders.get(0)).isFinal()).isTrue();
         assertThat(health().trouble()).isNull();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 1", "true, 0"})
+    void aVenueThatNeverHasWhatItsFeedShowsRaisesOneAlert(boolean fillsInBetween, int alerts) {
+        shard.a.asks(5_000, 0);
+        shard.a.asks(4_000, 1_000);
+        for (int order = 0; order < 6; order++) {
+            shard.buy(TimeInForce.IOC);
+            for (int child = 0; child < 2; child++) {
+                shard.waitMillis(2);
+                if (fillsInBetween && order % 2 == 1 && child == 1) {
+                    shard.a.reports(ChildState.FILLED, 100, new Execution("x" + order, 4_000, 100_00, 0));
+                } else {
+                    shard.a.feedCatchesUp();
+                    shard.a.reports(ChildState.CANCELLED, 0);
+                }
+            }
+            shard.waitMillis(1_000);
+            shard.a.feedCatchesUp();
+        }
+
+        assertThat(shard.a.orders).hasSize(12);
+        assertThat(shard.ledger.alerts())
+                .hasSize(alerts)
+                .allMatch(alert -> alert.text().contains("feed address"));
     }
 
     /** Each order gives up after three children. */

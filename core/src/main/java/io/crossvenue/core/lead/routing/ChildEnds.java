@@ -40,6 +40,9 @@ public record ChildEnds(
         effects.ended(order, child, when);
         if (!child.intent().resting()) {
             reserved.takerPassed(order, child.venue());
+            if (child.filled() > 0) {
+                liquidity.gateway(child).alarms().shownSizeWasThere();
+            }
         }
         boolean steppedAside = aside.left(child.id());
         boolean asked = steppedAside || liquidity.gateway(child).cancelling(child.id());
@@ -83,8 +86,8 @@ public record ChildEnds(
                 order.terms().yesSide().cost(Liquidity.ownChild(order, child).price());
         if (child.filled() > 0) {
             work.misses.filled(child.venue(), cost);
-        } else if (fellShort) {
-            work.misses.missed(child, cost, time.nowNs());
+        } else if (fellShort && work.misses.missed(child, cost, time.nowNs()) && !ChildEffects.stoppedAtOwn(child)) {
+            liquidity.gateway(child).alarms().shownSizeWasMissing(child.id());
         }
         // A venue's trouble must not use up an order's children.
         boolean trouble = refused || dropped || child.state() == ChildState.ABANDONED;

@@ -29,12 +29,14 @@ final class Misses {
     /** Both prices are of YES, as costs, and stand for every better price too. */
     private record Miss(long cost, long heardAtMicros, long hiddenThrough) {}
 
-    void missed(Child taker, long cost, long nowNs) {
+    /** Returns whether the order had already found that price gone, and the feed went on showing it. */
+    boolean missed(Child taker, long cost, long nowNs) {
         Miss last = lastByVenue.get(taker.venue());
         long hidden = last == null || pauseLeftNs(nowNs) <= 0 ? NOTHING : last.hiddenThrough;
         boolean again = last != null && cost <= last.cost && taker.createdAtMicros() >= last.heardAtMicros;
         lastByVenue.put(taker.venue(), new Miss(cost, taker.endedAtMicros(), again ? Math.max(hidden, cost) : hidden));
         missedNs = nowNs;
+        return again;
     }
 
     void emptied(Level level) {
