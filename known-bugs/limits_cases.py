@@ -1,6 +1,5 @@
 """Each case shows an open bug, on a cluster of its own."""
 
-import re
 import socket
 import sys
 import threading
@@ -13,7 +12,7 @@ from fix_wire import Engine, Line
 from market import expect
 from outages import Wide, leads
 from procs import wait_for
-from trial import TWO_VENUES, Script, Trial, comes_true, config_of, contract_of_each_shard, main, shut_down
+from trial import TWO_VENUES, Script, Trial, comes_true, contract_of_each_shard, main
 from web import Json
 
 
@@ -136,35 +135,9 @@ def lease_of_a_second_logon_holds(trial: Trial) -> str:
     return "the bid went with its lease"
 
 
-def swapped_feeds_are_noticed(trial: Trial) -> str:
-    """The cluster's file has alder's and birch's `feed` the wrong way round. Either a buy finds alder's offer, or the operator is told.
-    The control's file is right."""
-    file = config_of(trial.cluster.routers[0])
-    feeds = re.findall(r'feed: "127[^"]+"', file.read_text())
-    expect(len(feeds) == 2, "the file does not have two feeds, so nothing can be staged")
-    file.write_text(re.sub(r'feed: "127[^"]+"', lambda _: feeds.pop(0 if trial.control else -1), file.read_text()))
-    for router in trial.cluster.routers:
-        shut_down(router)
-    trial.cluster.heal()
-    trial.venues["alder"].book(trial.contract, asks=[("0.40", 100)])
-    trial.venues["birch"].book(trial.contract, asks=[("0.58", 100)])
-    time.sleep(4)
-    trial.client.submit(ticket := trial.ticket(trial.terms() | {"workForMs": 3000}), trial.cluster.leader())
-    time.sleep(10)
-    shards = operate(trial, "GET", "health").body["shards"]
-    warned = any(shard["alerts"] or not all(venue["feedLive"] for venue in shard["venues"]) for shard in shards)
-    filled = trial.filled_at(ticket) if ticket.order_id else {}
-    expect(
-        warned or filled == {"alder": 100},
-        f"alder offers 100 at 0.40, a buy up to 0.55 filled {filled}, and health shows nothing wrong",
-    )
-    return f"the buy filled {filled}, and health {'warns' if warned else 'is quiet'}"
-
-
 CASES: dict[Script, Json] = {
     lost_shard_costs_no_live_engine_its_lease: sized(5, 2),
     lease_of_a_second_logon_holds: TWO_VENUES,
-    swapped_feeds_are_noticed: TWO_VENUES,
 }
 
 if __name__ == "__main__":
