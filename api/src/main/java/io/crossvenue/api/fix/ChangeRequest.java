@@ -4,12 +4,14 @@ import io.crossvenue.api.fix.report.Answers;
 import io.crossvenue.api.fix.report.ReportedOrder;
 import io.crossvenue.api.fix.request.ApplicationRequest;
 import io.crossvenue.api.fix.request.Origin;
+import io.crossvenue.api.fix.session.TraderClock;
 import io.crossvenue.core.ChangeDate;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.FixOrigin;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderStep;
+import io.crossvenue.router.call.LastWord;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +44,7 @@ record ChangeRequest(SessionContext sessionContext, ApplicationRequest.Change me
         }
         FixOrigin entry = order.submitted().options().fix();
         return (entry != null && entry.follows(sessionContext.finder().epoch().logon()))
+                || heldUpPastItsNaming(order)
                 || (origin.replayed() && (sessionContext.checkpoints().refused(origin.sequence()) || precedes(order)));
     }
 
@@ -50,6 +53,22 @@ record ChangeRequest(SessionContext sessionContext, ApplicationRequest.Change me
      * meanwhile, it may have been told that no order had that name.
      */
     boolean namedSince(Order order) {
+        return namedByAnotherMicros(order) + CLOCKS_MICROS > date().earliestMicros();
+    }
+
+    /** An engine's own orders go by its Logons, and not by its clock. */
+    private boolean heldUpPastItsNaming(Order order) {
+        FixOrigin entry = order.submitted().options().fix();
+        long sentMicros = sending.earliestButForTicks();
+        return !(entry != null
+                        && entry.precedes(sessionContext.finder().epoch().logon())
+                        && order.key().clientOrderId().equals(message.target().clOrdId()))
+                && sessionContext.front().clockMicros() - sentMicros > TraderClock.LATE_MICROS
+                && sentMicros + LastWord.RESOLUTION_MICROS < namedByAnotherMicros(order);
+    }
+
+    /** When the order got the name that this request uses. It is 0 if this connection gave that, or if it is the OrderID. */
+    private long namedByAnotherMicros(Order order) {
         FixOrigin entry = order.submitted().options().fix();
         int amendment = order.amendments().stream()
                 .map(Amendment::id)
@@ -60,16 +79,15 @@ record ChangeRequest(SessionContext sessionContext, ApplicationRequest.Change me
                         && entry != null
                         && sessionContext.finder().epoch().logon().equals(entry.enteredBy()));
         if (ownName || message.target().orderId() != null) {
-            return false;
+            return 0;
         }
-        long namedMicros = amendment < 0
+        return amendment < 0
                 ? order.createdAtMicros()
                 : order.timeline().steps().stream()
                         .filter(step -> step.requested() > order.trimmed().amendments() + amendment)
                         .mapToLong(OrderStep::atMicros)
                         .findFirst()
                         .orElse(order.updatedAtMicros());
-        return namedMicros + CLOCKS_MICROS > date().earliestMicros();
     }
 
     /** The order that a cancel has found, unless the cancel is in doubt and a later Logon is there to send it again. */

@@ -38,7 +38,7 @@ final class Checkpoints {
     private final boolean recoversItself;
 
     private final Cursor from;
-    private final boolean pastUnknown;
+    private final boolean goesOnFromNothing;
     private final long firstWanted;
     /** How many requests with each of the trader's numbers have no answer yet. */
     private NavigableMap<Long, Integer> unanswered = new TreeMap<>();
@@ -47,6 +47,9 @@ final class Checkpoints {
     private long replayEnd;
     /** The first replayed message whose refusal binds the rest of that replay. */
     private long firstBinding = Long.MAX_VALUE;
+
+    private boolean pastUnknown;
+    private long numbering;
 
     private Checkpoint origin;
     private Checkpoint confirmed;
@@ -85,6 +88,11 @@ final class Checkpoints {
         this.connection = connection;
         replayEnd = logon.sequence();
         recoversItself = logon.reset() || logon.hasCursor();
+        pastUnknown = !logon.hasCursor()
+                && (was.pastUnknown()
+                        || was.connection() == 0
+                        || was.confirmed().cursor().isEmpty());
+        numbering = logon.restarts() || was.numbering() == 0 ? connection : was.numbering();
         if (logon.restarts()) {
             origin = withOpenOrders(was.confirmed().renumbered());
             confirmed = origin;
@@ -97,6 +105,7 @@ final class Checkpoints {
                 // The engine has lost numbers, so ours for its messages mean nothing.
                 confirmed = new Checkpoint(1, confirmed.nextOut(), confirmed.cursor());
                 refusedEarlier = RefusedNumbers.through(logon.sequence());
+                numbering = connection;
             } else if (logon.hasCursor() || (was.refusing() && readOn)) {
                 // After a cursor the gap is not asked for, so its orders may be called unknown without having been
                 // seen.
@@ -112,7 +121,7 @@ final class Checkpoints {
         refusingSaved = logon.reset();
         cursor = confirmed.cursor();
         from = logon.hasCursor() ? logon.cursor() : new Cursor(cursor);
-        pastUnknown = from.positions().isEmpty() && !logon.restarts() && nextExpected != 1;
+        goesOnFromNothing = from.positions().isEmpty() && !logon.restarts() && nextExpected != 1;
         firstWanted = recoversItself ? logon.sequence() : confirmed.nextIn();
     }
 
@@ -138,8 +147,18 @@ final class Checkpoints {
     }
 
     /** Whether the engine goes on with a session that has no checkpoint, so that nothing says which reports it is owed. */
+    boolean goesOnFromNothing() {
+        return goesOnFromNothing;
+    }
+
+    /** Whether the engine may have had a session that the cluster has lost. After a reset, it looks like a new engine. */
     boolean pastUnknown() {
         return pastUnknown;
+    }
+
+    /** See {@link FixSession#numbering}. */
+    long numbering() {
+        return numbering;
     }
 
     /** The first of the trader's numbers that may not have been answered. */
@@ -214,6 +233,8 @@ final class Checkpoints {
             // With no report since, the trader's messages up to this answer need not be asked for again.
             confirmed = session.lastReport() < asked.nextOut() ? now().at(asked.cursor()) : asked;
             refused.mergeBefore(confirmed.nextIn());
+            // Until a shard has caught up, its position is that of an opening.
+            pastUnknown &= confirmed.cursor().stream().anyMatch(position -> position < 0);
             asked = null;
             saver.saveSoon(this);
             if (onceRead != null) {
@@ -223,6 +244,7 @@ final class Checkpoints {
     }
 
     void renumbered() {
+        numbering++;
         origin = confirmed.renumbered();
         confirmed = origin;
         asked = null;
@@ -346,7 +368,9 @@ final class Checkpoints {
                 session.nextSequence(),
                 numbers.through(),
                 session.active() && recoversItself,
-                numbers.listed());
+                numbers.listed(),
+                pastUnknown,
+                numbering);
     }
 
     private void confirm() {

@@ -92,7 +92,10 @@ final class MassCancels {
                         + '\1'
                         + request.fields().transactMicros()),
                 origin.resent(),
-                EngineTime.of(senderCompId, origin.decidedMicros()));
+                EngineTime.of(
+                        senderCompId,
+                        origin.decidedMicros(),
+                        origin.numberIn(session.checkpoints().numbering())));
         RequestDates.Sending sending = session.dates().next(origin);
         TokenRange spared = sending.precedesNewRequests()
                 ? new TokenRange(session.finder().own().firstToken(), behind.last())

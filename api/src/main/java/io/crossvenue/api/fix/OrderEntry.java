@@ -59,7 +59,8 @@ final class OrderEntry {
                 origin.staleAtMicros(),
                 origin.address().fields(),
                 sessionContext.finder().epoch().logon(),
-                origin.resent() ? Math.max(1, origin.decidedMicros()) : 0);
+                Math.max(1, origin.resent() ? origin.decidedMicros() : origin.transactMicros()),
+                origin.numberIn(sessionContext.checkpoints().numbering()));
         date = sessionContext.dates().next(origin).ofOrder();
         inDoubt = origin.resent();
     }
@@ -167,7 +168,7 @@ final class OrderEntry {
                             } else if (ClusterRequests.passing(refusal)) {
                                 rejectMessage.run();
                             } else if (inDoubt) {
-                                ruleOut(terms, refusal, refusal.detail());
+                                ruleOut(terms, isPastDeadline(terms) ? stale(terms) : refusal, refusal.detail());
                             } else {
                                 lookUp(
                                         () -> sessionContext.finder().read(key),

@@ -70,6 +70,11 @@ final class RequestDates {
             return stated;
         }
 
+        /** The start of that date, if a coarse clock was about to move on. */
+        long earliestButForTicks() {
+            return Math.min(stated.latestMicros(), stated.earliestMicros() + 2 * clock.tickMicros());
+        }
+
         /** Whether it comes before every request that this connection has sent, or will send, for the first time. */
         boolean precedesNewRequests() {
             return old;

@@ -118,9 +118,14 @@ final class TradingSession implements Front.StreamListener {
     }
 
     @Override
+    public Front.ReadersPast past() {
+        return sessionContext.checkpoints().pastUnknown() ? Front.ReadersPast.UNKNOWN : Front.ReadersPast.BEYOND_CURSOR;
+    }
+
+    @Override
     public void opened(Cursor at) {
         sessionContext.checkpoints().opened(at);
-        if (sessionContext.checkpoints().pastUnknown()) {
+        if (sessionContext.checkpoints().goesOnFromNothing()) {
             // Sent in this turn, the News would precede the Logon's answer, or be skipped by its gap fill.
             tasks.soon(() -> IntStream.range(0, at.positions().size()).forEach(this::gap));
         }

@@ -29,6 +29,21 @@ class GapNewsTest {
         assertThat(logOn(bench, first.nextOut, "").heard(148)).doesNotContain("148=gap");
     }
 
+    @Test
+    void afterARestoreSoIsOneThatResetsUntilItHasReadThat() {
+        Bench bench = new Bench();
+        bench.cluster.restored = true;
+        RawTrader hasty = bench.logOn("alice");
+        assertThat(hasty.heard(148)).contains("148=gap");
+        hasty.hangUp();
+
+        RawTrader patient = logOn(bench, 1, "141=Y|");
+        assertThat(patient.heard(148)).contains("148=gap");
+        patient.hangUp();
+
+        assertThat(logOn(bench, 1, "141=Y|").heard(148)).doesNotContain("148=gap");
+    }
+
     private static RawTrader logOn(Bench bench, long sequence, String fields) {
         RawTrader engine = bench.connect("alice");
         engine.nextOut = sequence;

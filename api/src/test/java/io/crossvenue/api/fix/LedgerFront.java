@@ -1,6 +1,7 @@
 package io.crossvenue.api.fix;
 
 import io.crossvenue.config.Keys;
+import io.crossvenue.core.ChangeDate;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.cancel.CancelAllBars.RequestName;
@@ -98,6 +99,7 @@ final class LedgerFront extends UnreliableFront {
     String lostId = "";
 
     boolean amendmentsTooFast;
+    boolean restored;
     boolean amendmentsOverLimit;
     final Ledger ledger;
     private final List<Follower> followers = new ArrayList<>();
@@ -156,7 +158,7 @@ final class LedgerFront extends UnreliableFront {
 
     /** An order of Alice's that came by another way. */
     void enter(String clientOrderId, Terms terms) {
-        apply(untagged(new OrderKey("alice", "RAIN", clientOrderId), terms, 0));
+        apply(untagged(new OrderKey("alice", "RAIN", clientOrderId), terms, ChangeDate.NONE));
     }
 
     /** The first submit with this id reaches the leader now. */
@@ -200,8 +202,10 @@ final class LedgerFront extends UnreliableFront {
     }
 
     /** Its order gets an id that is short enough to write out, such as K001. */
-    private static Command untagged(OrderKey key, Terms terms, long decidedMicros) {
-        return new Command.Submit(key, terms, CHECKED, Arrival.UNSEEN, true, false, decidedMicros);
+    private static Command untagged(OrderKey key, Terms terms, ChangeDate date) {
+        Command.Submit dated = new Command.Submit(key, terms, CHECKED, Arrival.UNSEEN, date);
+        return new Command.Submit(
+                key, terms, CHECKED, Arrival.UNSEEN, true, false, dated.decidedAtMicros(), dated.vagueDate());
     }
 
     private void publish(Order order) {
@@ -276,7 +280,7 @@ final class LedgerFront extends UnreliableFront {
                 LastWord lastWord = new LastWord(timing.ageless(), clockMicros());
                 lastWord.checkSubmit(ledger.cancels().cancelAlls(), key, terms);
                 lastWord.checkName(ledger.cancels().ruledOut(), key);
-                apply(untagged(key, terms, lastWord.date().earliestMicros()));
+                apply(untagged(key, terms, lastWord.date()));
             }
             Order order = withName(key);
             if (!order.submitted().sameAs(terms) || !order.key().equals(key)) {
@@ -401,6 +405,9 @@ final class LedgerFront extends UnreliableFront {
                 ? StreamPosition.openingSince(ledger.version())
                 : from.positions().get(0);
         listener.opened(at(after));
+        if (restored && listener.past() == ReadersPast.UNKNOWN) {
+            stream.pass(() -> listener.gap(0));
+        }
         ledger.orders()
                 .of(trader)
                 .filter(order -> order.version() > (order.isFinal() ? StreamPosition.storedAfter(after) : after))

@@ -5,15 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.cancel.OrderSelection;
+import io.crossvenue.core.ledger.CancelCommand;
 import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.router.call.Timing;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.cartesian.CartesianTest;
 
 /** A mass cancel ends or bars the orders that came before it and no later ones, whichever of them is held up. */
 class MassCancelOrderTest {
@@ -237,6 +240,87 @@ class MassCancelOrderTest {
         engine.send("q", "97=Y|" + cancel);
 
         assertThat(open()).containsExactly("after");
+        assertThat(engine.heard(35, 531)).contains("35=r 531=7");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aCancelsCopyEndsAnOriginalOrderFromBeforeIt(boolean bothQueuedInTheEngine) {
+        RawTrader old = bench.logOn("alice");
+        String time = "60=" + old.time(0);
+        if (bothQueuedInTheEngine) {
+            pause();
+        }
+        old.send("D", "11=before|" + time + "|" + BUY_100);
+        pause();
+        old.send("D", "11=after|60=" + old.time(0) + "|" + BUY_100);
+        old.hangUp();
+
+        RawTrader engine = bench.connect("alice");
+        engine.clockOffsetSec = bothQueuedInTheEngine ? 0 : 1;
+        engine.send("A", "98=0|108=30|141=Y|554=alice-key-for-tests");
+        engine.send("q", "97=Y|11=q|530=7|" + time);
+
+        assertThat(open()).containsExactly("after");
+        assertThat(engine.heard(35, 531)).contains("35=r 531=7");
+    }
+
+    @Test
+    void aCopyStaysOutAfterItsCancelHasBeenForgotten() {
+        String order = "11=a|60=" + other.time(0) + "|" + BUY_100;
+        cancelAll(other, "all");
+        bench.pass(310);
+        assertThat(bench.cluster.apply(new CancelCommand.ForgetOldBars())).isTrue();
+
+        RawTrader engine = bench.logOn("alice");
+        engine.send("D", "97=Y|" + order);
+
+        assertThat(engine.heard(11, 39)).containsExactly("11=a 39=8");
+        assertThat(bench.cluster.all()).isEmpty();
+    }
+
+    /** Which of an order, a mass cancel and another order had taken effect when their connection was lost. */
+    enum Saved {
+        NOTHING,
+        FIRST_ORDER,
+        FIRST_ORDER_AND_CANCEL,
+        BOTH_ORDERS
+    }
+
+    @CartesianTest
+    void aReplayGoesByItsNumbersThoughAllItsTimesAreEqual(
+            @CartesianTest.Enum Saved saved, @CartesianTest.Values(booleans = {false, true}) boolean wholeSeconds) {
+        RawTrader old = bench.logOn("alice");
+        old.wholeSeconds = wholeSeconds;
+        old.answersTestRequests = false;
+        String time = old.time(0);
+        long first = old.nextOut;
+        List<String> types = List.of("D", "q", "D");
+        List<String> fields = List.of("11=before|" + BUY_100, "11=q|530=7|60=" + time, "11=after|" + BUY_100);
+        List<String> frames = IntStream.range(0, 3)
+                .mapToObj(i -> RawTrader.frame(
+                        i == 1 && saved == Saved.BOTH_ORDERS
+                                ? old.body("0", "")
+                                : old.body(types.get(i), fields.get(i))))
+                .toList();
+        old.write(String.join("", frames.subList(0, List.of(Saved.values()).indexOf(saved))));
+        bench.settle();
+        old.hangUp();
+
+        RawTrader engine = bench.connect("alice");
+        engine.wholeSeconds = wholeSeconds;
+        engine.nextOut = old.nextOut;
+        engine.send("A", "98=0|108=30|789=2|554=alice-key-for-tests");
+        long next = engine.nextOut;
+        engine.nextOut = 1;
+        engine.queue("4", "43=Y|123=Y|36=" + first);
+        engine.nextOut = first;
+        IntStream.range(0, 3).forEach(i -> engine.queue(types.get(i), "43=Y|122=" + time + "|" + fields.get(i)));
+        engine.nextOut = next;
+        engine.send("D", "11=new|" + BUY_100);
+        bench.pass(1);
+
+        assertThat(open()).containsExactlyInAnyOrder("after", "new");
         assertThat(engine.heard(35, 531)).contains("35=r 531=7");
     }
 

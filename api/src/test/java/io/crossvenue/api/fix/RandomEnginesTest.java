@@ -1,21 +1,16 @@
 package io.crossvenue.api.fix;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.cancel.Lease;
 import io.crossvenue.core.ledger.CancelCommand;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /**
  * Two engines of one trader, with coarse clocks that are set back and forth, reconnect at random. Their messages and the
@@ -61,19 +56,6 @@ class RandomEnginesTest {
     @MethodSource("seeds")
     void andSoDoThoseThatSpeakForAllOfATradersEnginesAndShards(long seed) {
         assertThat(runThreeEngines(seed).broken()).as("seed %d", seed).isEmpty();
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "An order keeps only the start of its vague date",
-            withExceptions = MultipleFailuresError.class)
-    void aMassCancelSparesEveryOrderThatTrulyFollowedIt() {
-        Optional<String> ended = seeds().boxed()
-                .flatMap(seed -> runThreeEngines(seed).endedByTrulyEarlierCancels().stream()
-                        .map(what -> "seed " + seed + ": " + what))
-                .findFirst();
-
-        assertSoftly(promise -> promise.assertThat(ended).isEmpty());
     }
 
     private static TradersPromises runThreeEngines(long seed) {

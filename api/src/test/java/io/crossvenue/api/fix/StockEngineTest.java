@@ -93,7 +93,7 @@ class StockEngineTest {
         Command.Checked checked = new Command.Checked(0, Holding.NONE);
         disconnect(false);
         cluster.apply(new Command.Submit(
-                new OrderKey("alice", "RAIN", "old"), terms, checked, Arrival.UNSEEN, false, false, 0));
+                new OrderKey("alice", "RAIN", "old"), terms, checked, Arrival.UNSEEN, false, false, 0, null));
         cluster.apply(new Command.Amend(2, new Amendment("r", 200_00, 0), checked, ""));
         cluster.fill("old", "alder", 5_000, 150, 0);
         cluster.route("old", "alder", 5_000, 50);
@@ -117,7 +117,7 @@ class StockEngineTest {
         Terms terms = cluster.named("a").submitted();
         Command.Checked checked = new Command.Checked(0, Holding.NONE);
         cluster.apply(new Command.Submit(
-                new OrderKey("alice", "RAIN", "old"), terms, checked, Arrival.UNSEEN, false, false, 0));
+                new OrderKey("alice", "RAIN", "old"), terms, checked, Arrival.UNSEEN, false, false, 0, null));
         alice.take();
         alice.send("G", "11=r1|41=old|" + BUY_100.replace("38=100", "38=90"));
         alice.send("G", "11=r2|41=r1|" + BUY_100.replace("38=100", "38=80"));

@@ -8,7 +8,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.ToLongBiFunction;
 
 /** What answers promise across all of a trader's engines and shards, as long as the engines' clocks run steadily. */
 final class TradersPromises {
@@ -68,16 +67,11 @@ final class TradersPromises {
     List<String> broken() {
         mustStayOut.forEach(
                 (order, why) -> entered(order).ifPresent(found -> broken.add(order + " entered after " + why)));
-        broken.addAll(endedByEarlierCancels((order, found) -> found.decidedAtMicros()));
+        broken.addAll(endedByEarlierCancels());
         return broken;
     }
 
-    /** Stricter than {@link #broken}, which believes the router about the earliest that an order can have been sent. */
-    List<String> endedByTrulyEarlierCancels() {
-        return endedByEarlierCancels((order, found) -> order.sentMicros);
-    }
-
-    private List<String> endedByEarlierCancels(ToLongBiFunction<Request, Order> sentMicros) {
+    private List<String> endedByEarlierCancels() {
         List<String> ended = new ArrayList<>();
         for (Request order : orders) {
             entered(order)
@@ -85,7 +79,7 @@ final class TradersPromises {
                             && found.timeline().cancelId().isEmpty())
                     .filter(found -> massCancels.stream()
                             .noneMatch(cancel -> cancel.sentMicros <= found.updatedAtMicros()
-                                    && cancel.sentMicros + REACH_MICROS >= sentMicros.applyAsLong(order, found)))
+                                    && cancel.sentMicros + REACH_MICROS >= order.sentMicros))
                     .ifPresent(found -> ended.add("an earlier mass cancel ended " + order));
         }
         return ended;

@@ -353,6 +353,7 @@ class FillExportTest {
                 Trimmed.NONE,
                 ChangeDate.NONE,
                 0,
-                false);
+                false,
+                null);
     }
 }

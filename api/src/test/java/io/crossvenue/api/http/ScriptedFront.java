@@ -150,7 +150,8 @@ final class ScriptedFront implements Front {
                 Trimmed.NONE,
                 ChangeDate.NONE,
                 0,
-                false);
+                false,
+                null);
     }
 
     static CompletableFuture<Page> page(Long next, Order... orders) {

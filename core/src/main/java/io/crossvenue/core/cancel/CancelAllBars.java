@@ -1,6 +1,7 @@
 package io.crossvenue.core.cancel;
 
 import io.crossvenue.core.ChangeDate;
+import io.crossvenue.core.order.FixOrigin;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.Terms;
 import java.util.ArrayList;
@@ -40,6 +41,19 @@ public final class CancelAllBars {
 
     /** One cancel-all. It is stored. */
     public record Bar(OrderSelection orders, ChangeDate date, RequestName name) {
+        private boolean mayKeepOut(OrderKey key, Terms terms) {
+            return orders.covers(key, terms) && !isFollowedBy(terms.options().fix());
+        }
+
+        private boolean isFollowedBy(@Nullable FixOrigin order) {
+            if (order == null || order.number() == null || name.sent == null) {
+                return false;
+            }
+            return order.token() == 0
+                    ? order.number().isAbove(name.sent.number())
+                    : order.number().isAboveAndNoOlderThan(name.sent.number());
+        }
+
         /** The attempts of one request share a source and a place in it, even where their times differ. */
         boolean isRepeatedBy(Bar other) {
             boolean samePlace = date.sharesSourceWith(other.date) && date.sequence() == other.date.sequence();
@@ -171,14 +185,14 @@ public final class CancelAllBars {
         return manyBars || manyFingerprints;
     }
 
-    /** The dates of the cancels that select such an order, and that are no earlier than this time. */
+    /** The dates of the cancels that select such an order, and that are no earlier than this time, unless it is known to follow them. */
     public List<ChangeDate> datesFrom(long micros, OrderKey key, Terms terms) {
         OfTrader own = byTrader.get(key.trader());
         if (own == null || own.latestMicros < micros) {
             return List.of();
         }
         return own.bars.stream()
-                .filter(bar -> bar.date.latestMicros() >= micros && bar.orders.covers(key, terms))
+                .filter(bar -> bar.date.latestMicros() >= micros && bar.mayKeepOut(key, terms))
                 .map(Bar::date)
                 .toList();
     }
@@ -187,8 +201,7 @@ public final class CancelAllBars {
     public boolean cancelledSince(EngineTime sent, OrderKey key, Terms terms) {
         OfTrader own = byTrader.get(key.trader());
         return own != null
-                && own.bars.stream()
-                        .anyMatch(bar -> sent.isNoLaterThan(bar.name.sent) && bar.orders.covers(key, terms));
+                && own.bars.stream().anyMatch(bar -> sent.isNoLaterThan(bar.name.sent) && bar.mayKeepOut(key, terms));
     }
 
     /** Returns whether any had had its time. One that is far in the future is from clocks that have since been set back. */

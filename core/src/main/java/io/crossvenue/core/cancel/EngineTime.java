@@ -1,6 +1,7 @@
 package io.crossvenue.core.cancel;
 
 import io.crossvenue.core.Fingerprint;
+import io.crossvenue.core.order.MessageNumber;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,14 +9,17 @@ import org.jspecify.annotations.Nullable;
  * took. It is stored.
  *
  * @param engine the fingerprint of its SenderCompID
+ * @param number null if the request had PossResend, and so has lost its first one
  */
-public record EngineTime(long engine, long micros) {
-    public static EngineTime of(String senderCompId, long micros) {
-        return new EngineTime(Fingerprint.of(senderCompId), micros);
+public record EngineTime(long engine, long micros, @Nullable MessageNumber number) {
+    public static EngineTime of(String senderCompId, long micros, @Nullable MessageNumber number) {
+        return new EngineTime(Fingerprint.of(senderCompId), micros, number);
     }
 
     /** Two engines' clocks say nothing of each other. */
     boolean isNoLaterThan(@Nullable EngineTime other) {
-        return other != null && engine == other.engine && micros <= other.micros;
+        return other != null
+                && engine == other.engine
+                && (micros <= other.micros || (number != null && number.isBelow(other.number)));
     }
 }

@@ -1,6 +1,8 @@
 package io.crossvenue.core.cancel;
 
+import io.crossvenue.core.ChangeDate;
 import io.crossvenue.core.order.FixOrigin;
+import io.crossvenue.core.order.MessageNumber;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.TokenRange;
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param resent its engine may have sent it before, on an earlier connection
  * @param sparesOperators it leaves the closes that operators have entered for its trader
  * @param sent null if it did not come over FIX, and up to release 0.5.0
+ * @param date null for a lapse, and up to release 0.5.0
  */
 public record MassCancel(
         OrderSelection orders,
@@ -26,52 +29,112 @@ public record MassCancel(
         FixOrigin.@Nullable SessionLogon logon,
         boolean resent,
         boolean sparesOperators,
-        @Nullable EngineTime sent) {
+        @Nullable EngineTime sent,
+        @Nullable ChangeDate date) {
+    /** Where an order's sender has put it, by other means than a date. */
+    private enum Place {
+        BEFORE,
+        AFTER,
+        UNKNOWN
+    }
+
     public static MassCancel ofLapsed(Lease.Id lease) {
         return ofAll(OrderSelection.under(lease));
     }
 
     /** It spares none of these. */
     public static MassCancel ofAll(OrderSelection orders) {
-        return new MassCancel(orders, 0, 0, TokenRange.NONE, null, false, false, null);
+        return new MassCancel(orders, 0, 0, TokenRange.NONE, null, false, false, null, null);
     }
 
-    public MassCancel sparingAfter(long micros) {
-        return new MassCancel(orders, micros, sparesThroughMicros, behind, logon, resent, sparesOperators, sent);
-    }
-
-    /** What it would cover if it came from another sender. */
-    public MassCancel byDatesAlone() {
+    /** The same request, with the date of another attempt. */
+    public MassCancel dated(ChangeDate other, long afterMicros) {
         return new MassCancel(
-                orders, sparesAfterMicros, sparesThroughMicros, behind, null, resent, sparesOperators, sent);
+                orders, afterMicros, sparesThroughMicros, behind, logon, resent, sparesOperators, sent, other);
     }
 
+    /** An order whose own date is vague is covered only if all of that date is. */
     public boolean covers(Order order) {
-        return orders.covers(order.key(), order.terms())
-                && follows(order)
-                && !(sparesOperators && order.isOperatorsClose());
+        return selects(order)
+                && switch (placeOf(order)) {
+                    case BEFORE -> true;
+                    case AFTER -> false;
+                    case UNKNOWN ->
+                        isDatedBy(
+                                order.vagueDate() == null
+                                        ? earliestMicros(order)
+                                        : order.vagueDate().latestMicros(),
+                                sparesAfterMicros);
+                };
     }
 
-    /** One engine's requests go by their Logons and their places on a connection, and dates decide only the rest. */
-    private boolean follows(Order order) {
+    /**
+     * Whether it spares an order that may be from this time or earlier.
+     *
+     * @param takenOver another connection has had its session, so two senders may have been at work
+     */
+    public boolean sparesInDoubt(Order order, long micros, boolean takenOver) {
+        return selects(order)
+                && !covers(order)
+                && !behind.has(order)
+                && (takenOver || placeOf(order) == Place.UNKNOWN)
+                && isDatedBy(earliestMicros(order), micros);
+    }
+
+    /** Whether it selects an order that is from before this time, and that its engine has not numbered after it. */
+    public boolean selectsFromBefore(Order order, long micros) {
         FixOrigin entry = order.submitted().options().fix();
-        if (behind.has(order) || (entry != null && logon != null && entry.token() != 0 && entry.follows(logon))) {
-            return false;
-        } else if (entry != null && isCopyOfAnEarlierOrder(entry)) {
-            return true;
-        } else if (entry != null && logon != null && !resent && entry.precedes(logon)) {
-            return true;
-        }
-        long decidedMicros = order.decidedAtMicros() == 0 ? order.createdAtMicros() : order.decidedAtMicros();
-        return decidedMicros <= sparesAfterMicros || decidedMicros > sparesThroughMicros;
+        boolean numberedAfter =
+                entry != null && entry.number() != null && entry.number().isAboveAndNoOlderThan(number());
+        return selects(order) && !numberedAfter && earliestMicros(order) < micros;
     }
 
-    /** A copy's date includes its second journey, so its engine's own clock has a say too. */
-    private boolean isCopyOfAnEarlierOrder(FixOrigin entry) {
+    private boolean selects(Order order) {
+        return orders.covers(order.key(), order.terms()) && !(sparesOperators && order.isOperatorsClose());
+    }
+
+    private boolean isDatedBy(long orderMicros, long micros) {
+        return orderMicros <= micros || orderMicros > sparesThroughMicros;
+    }
+
+    private static long earliestMicros(Order order) {
+        return order.decidedAtMicros() == 0 ? order.createdAtMicros() : order.decidedAtMicros();
+    }
+
+    private Place placeOf(Order order) {
+        FixOrigin entry = order.submitted().options().fix();
+        Place byEngine = behind.has(order) ? Place.AFTER : entry == null ? Place.UNKNOWN : placeOf(entry);
+        ChangeDate vague = order.vagueDate();
+        if (byEngine != Place.UNKNOWN || resent || vague == null || date == null || !vague.sharesSourceWith(date)) {
+            return byEngine;
+        }
+        return vague.sequence() <= date.sequence() ? Place.BEFORE : Place.AFTER;
+    }
+
+    /** One engine's requests go by their Logons and numbers. A copy that has lost its number goes by the engine's own clock. */
+    private Place placeOf(FixOrigin entry) {
         FixOrigin.SessionLogon by = entry.enteredBy();
-        return by != null
-                && entry.firstSentMicros() != 0
-                && EngineTime.of(by.senderCompId(), entry.firstSentMicros()).isNoLaterThan(sent);
+        MessageNumber own = entry.number();
+        if (logon == null || by == null) {
+            return Place.UNKNOWN;
+        } else if (entry.token() != 0 && entry.follows(logon)) {
+            return Place.AFTER;
+        } else if ((!resent && entry.precedes(logon)) || (own != null && own.isBelow(number()))) {
+            return Place.BEFORE;
+        } else if (own != null
+                && (entry.precedes(logon) ? own.isAboveAndNoOlderThan(number()) : own.isAbove(number()))) {
+            return Place.AFTER;
+        }
+        // A copy with no number is timed by its TransactTime, so only then does the order's count.
+        long micros = own != null && number() != null ? own.sentMicros() : entry.firstSentMicros();
+        boolean earlier = (resent || entry.token() == 0)
+                && micros != 0
+                && EngineTime.of(by.senderCompId(), micros, own).isNoLaterThan(sent);
+        return earlier ? Place.BEFORE : Place.UNKNOWN;
+    }
+
+    private @Nullable MessageNumber number() {
+        return sent == null ? null : sent.number();
     }
 
     public Stop reason() {

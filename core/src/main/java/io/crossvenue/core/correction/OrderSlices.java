@@ -82,6 +82,7 @@ public final class OrderSlices {
                 order.trimmed(),
                 order.amendedAt(),
                 order.decidedAtMicros(),
-                order.inPositions());
+                order.inPositions(),
+                order.vagueDate());
     }
 }

@@ -28,6 +28,7 @@ public final class OrderFormat {
     private static final int AMENDED_AT = 8;
     private static final int DECIDED_AT = 16;
     private static final int IN_POSITIONS = 32;
+    private static final int VAGUE_DATE = 64;
 
     private OrderFormat() {}
 
@@ -71,7 +72,8 @@ public final class OrderFormat {
                         | (order.trimmed().idHashes().isEmpty() ? 0 : ID_HASHES)
                         | (dated ? AMENDED_AT : 0)
                         | (order.decidedAtMicros() == 0 ? 0 : DECIDED_AT)
-                        | (order.inPositions() ? IN_POSITIONS : 0));
+                        | (order.inPositions() ? IN_POSITIONS : 0)
+                        | (order.vagueDate() == null ? 0 : VAGUE_DATE));
         out.number(order.childrenMax());
         out.code(StoredCodes.STATUS.of(order.status()));
         out.list(order.fills(), (to, fill) -> ChildFormat.fill(to, fill, order));
@@ -99,6 +101,9 @@ public final class OrderFormat {
         if (order.decidedAtMicros() != 0) {
             out.time(order.decidedAtMicros(), base);
         }
+        if (order.vagueDate() != null) {
+            RequestFormat.date(out, order.vagueDate());
+        }
     }
 
     public static Order read(ByteReader in) {
@@ -115,7 +120,7 @@ public final class OrderFormat {
         Stop stop = StoredCodes.STOP.readOptional(in);
         int flags = in.code();
         ByteReader.require(
-                flags <= (UNANSWERED | TRIMMED | ID_HASHES | AMENDED_AT | DECIDED_AT | IN_POSITIONS),
+                flags <= (UNANSWERED | TRIMMED | ID_HASHES | AMENDED_AT | DECIDED_AT | IN_POSITIONS | VAGUE_DATE),
                 "an order has an unknown flag");
         return new Order(
                 id,
@@ -147,7 +152,8 @@ public final class OrderFormat {
                 (flags & TRIMMED) == 0 ? Trimmed.NONE : trimmed(in, (flags & ID_HASHES) != 0),
                 (flags & AMENDED_AT) == 0 ? ChangeDate.NONE : RequestFormat.date(in),
                 (flags & DECIDED_AT) == 0 ? 0 : in.time(base),
-                (flags & IN_POSITIONS) != 0);
+                (flags & IN_POSITIONS) != 0,
+                (flags & VAGUE_DATE) == 0 ? null : RequestFormat.date(in));
     }
 
     private static void trimmed(ByteWriter out, Trimmed trimmed) {

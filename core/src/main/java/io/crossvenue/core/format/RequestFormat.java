@@ -5,6 +5,7 @@ import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Arrival;
 import io.crossvenue.core.order.FixOrigin;
 import io.crossvenue.core.order.Level;
+import io.crossvenue.core.order.MessageNumber;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.core.order.PassedOver;
@@ -21,6 +22,7 @@ public final class RequestFormat {
     private static final int LEASE = 8;
     private static final int FIX_LOGON = 16;
     private static final int FIX_FIRST_SENT = 32;
+    private static final int FIX_NUMBER = 64;
 
     private RequestFormat() {}
 
@@ -106,18 +108,23 @@ public final class RequestFormat {
         FixOrigin fix = options.fix();
         FixOrigin.SessionLogon logon = fix == null ? null : fix.enteredBy();
         long firstSentMicros = fix == null ? 0 : fix.firstSentMicros();
+        MessageNumber number = fix == null ? null : fix.number();
         out.signed(options.workForMillis()).list(options.venues(), ByteWriter::text);
         out.code((options.postOnly() ? POST_ONLY : 0)
                 | (payForSpeed == null ? 0 : PAY_FOR_SPEED)
                 | (options.reduceOnly() ? REDUCE_ONLY : 0)
                 | (options.lease().isEmpty() ? 0 : LEASE)
                 | (logon == null ? 0 : FIX_LOGON)
-                | (firstSentMicros == 0 ? 0 : FIX_FIRST_SENT));
+                | (firstSentMicros == 0 ? 0 : FIX_FIRST_SENT)
+                | (number == null ? 0 : FIX_NUMBER));
         if (logon != null) {
             out.text(logon.senderCompId()).number(logon.number());
         }
         if (firstSentMicros != 0) {
             out.number(firstSentMicros);
+        }
+        if (number != null) {
+            out.signed(number.numbering()).number(number.sequence()).number(number.sentMicros());
         }
         out.number(options.enterByMicros()).text(options.account()).optional(fix, RequestFormat::origin);
         if (payForSpeed != null) {
@@ -133,18 +140,20 @@ public final class RequestFormat {
         List<String> venues = in.list(ByteReader::name);
         int flags = in.code();
         ByteReader.require(
-                flags <= (POST_ONLY | PAY_FOR_SPEED | REDUCE_ONLY | LEASE | FIX_LOGON | FIX_FIRST_SENT),
+                flags <= (POST_ONLY | PAY_FOR_SPEED | REDUCE_ONLY | LEASE | FIX_LOGON | FIX_FIRST_SENT | FIX_NUMBER),
                 "an order's options have an unknown flag");
         FixOrigin.SessionLogon logon =
                 (flags & FIX_LOGON) == 0 ? null : new FixOrigin.SessionLogon(in.name(), in.number());
         long firstSentMicros = (flags & FIX_FIRST_SENT) == 0 ? 0 : in.number();
+        MessageNumber number =
+                (flags & FIX_NUMBER) == 0 ? null : new MessageNumber(in.signed(), in.number(), in.number());
         return new OrderOptions(
                 workForMillis,
                 venues,
                 (flags & POST_ONLY) != 0,
                 in.number(),
                 in.name(),
-                in.optional(from -> origin(from, logon, firstSentMicros)),
+                in.optional(from -> origin(from, logon, firstSentMicros, number)),
                 (flags & PAY_FOR_SPEED) == 0 ? null : in.intNumber(),
                 (flags & REDUCE_ONLY) != 0,
                 (flags & LEASE) == 0 ? "" : in.name());
@@ -155,13 +164,18 @@ public final class RequestFormat {
         out.list(origin.routing(), (to, field) -> to.number(field.tag()).text(field.value()));
     }
 
-    private static FixOrigin origin(ByteReader in, FixOrigin.@Nullable SessionLogon logon, long firstSentMicros) {
+    private static FixOrigin origin(
+            ByteReader in,
+            FixOrigin.@Nullable SessionLogon logon,
+            long firstSentMicros,
+            @Nullable MessageNumber number) {
         return new FixOrigin(
                 in.number(),
                 in.number(),
                 in.list(from -> new FixOrigin.Field(from.intNumber(), from.name())),
                 logon,
-                firstSentMicros);
+                firstSentMicros,
+                number);
     }
 
     private static void level(ByteWriter out, Level level) {

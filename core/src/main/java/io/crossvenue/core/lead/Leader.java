@@ -227,17 +227,21 @@ public final class Leader {
     }
 
     public Order submit(OrderKey key, Terms terms, Command.Checked checked) {
-        return submit(key, terms, checked, 0, "");
+        return submit(key, terms, checked, ChangeDate.NONE, "");
+    }
+
+    public Order submit(OrderKey key, Terms terms, Command.Checked checked, long decidedAtMicros, String by) {
+        return submit(key, terms, checked, ChangeDate.at(decidedAtMicros), by);
     }
 
     /** Plans a new order's first children at once, so that they share its entry. */
-    public Order submit(OrderKey key, Terms terms, Command.Checked checked, long decidedAtMicros, String by) {
+    public Order submit(OrderKey key, Terms terms, Command.Checked checked, ChangeDate date, String by) {
         time.hold();
         try {
             admission.submit(key, terms, by);
             TakingPlan plan = routing.survey.plan(key.trader(), key.contract(), terms);
             Arrival arrival = routing.survey.arrival(plan);
-            Command.Submit submit = new Command.Submit(key, terms, checked, arrival, decidedAtMicros);
+            Command.Submit submit = new Command.Submit(key, terms, checked, arrival, date);
             proposals.propose(
                     by.isEmpty() || by.equals(key.trader()) ? submit : new PositionCommand.CloseFor(submit, by));
             long number = Objects.requireNonNull(ahead().orders().byKey(key)).number();

@@ -13,6 +13,7 @@ import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.Terms;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One step of a shard's history, which applies itself to a {@link Ledger}. The four that every order needs are here. The
@@ -43,6 +44,7 @@ public sealed interface Command
      * @param keepsTimeline false in older logs, whose orders must come out the same from a replay as from a snapshot
      * @param tagged its id carries the tag of its key; false in older logs
      * @param decidedAtMicros see {@link io.crossvenue.core.order.Order}
+     * @param vagueDate likewise
      */
     record Submit(
             OrderKey key,
@@ -51,14 +53,26 @@ public sealed interface Command
             Arrival arrival,
             boolean keepsTimeline,
             boolean tagged,
-            long decidedAtMicros)
+            long decidedAtMicros,
+            @Nullable ChangeDate vagueDate)
             implements Command {
+        /** A date that spans no more than this is as good as its start. */
+        private static final long EXACT_MICROS = 10_000;
+
         public Submit(OrderKey key, Terms terms, Checked checked, Arrival arrival) {
-            this(key, terms, checked, arrival, 0);
+            this(key, terms, checked, arrival, ChangeDate.NONE);
         }
 
-        public Submit(OrderKey key, Terms terms, Checked checked, Arrival arrival, long decidedAtMicros) {
-            this(key, terms, checked, arrival, true, true, decidedAtMicros);
+        public Submit(OrderKey key, Terms terms, Checked checked, Arrival arrival, ChangeDate date) {
+            this(
+                    key,
+                    terms,
+                    checked,
+                    arrival,
+                    true,
+                    true,
+                    date.earliestMicros(),
+                    date.latestMicros() - date.earliestMicros() > EXACT_MICROS ? date : null);
         }
 
         @Override

@@ -24,7 +24,8 @@ record HistoryOwner(Ledger ledger) implements HistoryIntegrity.Owner {
 
     @Override
     public void skipTo(long count) {
-        ledger.skipTo(count);
+        // Cursors are compared with the number at which a loss is declared, so that must be past every version.
+        ledger.skipTo(ledger.rules().atLeast(LedgerRules.FROM_0_6) ? Math.max(count, ledger.version() + 1) : count);
     }
 
     @Override

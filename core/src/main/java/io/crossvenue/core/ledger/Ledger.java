@@ -386,6 +386,15 @@ public final class Ledger {
         return VersionGap.holds(versionGaps, other);
     }
 
+    /** The version at the last loss, or at the last start that may have been a restore. A cluster's first start was none. */
+    public long mayHaveLostThrough() {
+        HistoryState.Restart start = history.restart();
+        boolean first = start.lastEntryMicros() == 0
+                && (versionGaps.isEmpty()
+                        || start.ordersThrough() <= versionGaps.get(0).before());
+        return Math.max(history.lostThrough(), first ? 0 : start.ordersThrough());
+    }
+
     boolean skipTo(long count) {
         boolean moves = count > lastNumber;
         if (count > version && rules.atLeast(LedgerRules.FROM_0_5)) {

@@ -78,7 +78,8 @@ final class OrderChanges {
                 Trimmed.NONE,
                 ChangeDate.NONE,
                 submit.decidedAtMicros(),
-                ledger.positions().complete()));
+                ledger.positions().complete(),
+                submit.vagueDate()));
         return true;
     }
 

@@ -137,7 +137,8 @@ final class OrderDraft extends TradeDraft {
                 trimmed,
                 amendedAt,
                 old.decidedAtMicros(),
-                old.inPositions()));
+                old.inPositions(),
+                old.vagueDate()));
     }
 
     private Status status(boolean settled, long free) {

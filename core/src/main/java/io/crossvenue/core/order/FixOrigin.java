@@ -10,14 +10,16 @@ import org.jspecify.annotations.Nullable;
  * @param staleAtMicros past this time the message can no longer become an order
  * @param routing the header fields that address the order's reports
  * @param enteredBy the Logon of the connection that it came in on; null up to release 0.4.0
- * @param firstSentMicros by its engine's clock; 0 unless it was marked as sent before, and up to release 0.5.0
+ * @param firstSentMicros by its engine's clock; 0 up to release 0.5.0
+ * @param number null if it had PossResend, and up to release 0.5.0
  */
 public record FixOrigin(
         long token,
         long staleAtMicros,
         List<Field> routing,
         @Nullable SessionLogon enteredBy,
-        long firstSentMicros) {
+        long firstSentMicros,
+        @Nullable MessageNumber number) {
     /** One Logon of a SenderCompID. The number rises with each. */
     public record SessionLogon(String senderCompId, long number) {
         boolean isBefore(SessionLogon other) {

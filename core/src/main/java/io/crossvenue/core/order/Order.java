@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param amendedAt the date of its newest amendment
  * @param decidedAtMicros the earliest that its trader may have decided on it; 0 if that is not known
  * @param inPositions it entered when its shard's positions were complete. The archive's holdings leave it out, since they are read only to complete the positions after an upgrade.
+ * @param vagueDate the whole date of its submit, if {@code decidedAtMicros} cannot stand for that
  */
 public record Order(
         String id,
@@ -54,7 +55,8 @@ public record Order(
         Trimmed trimmed,
         ChangeDate amendedAt,
         long decidedAtMicros,
-        boolean inPositions) {
+        boolean inPositions,
+        @Nullable ChangeDate vagueDate) {
 
     /** An order may have this many fills, or half as many children, however short memory is. */
     public static final int FILLS_ASSURED = 10_000;
@@ -236,7 +238,8 @@ public record Order(
                 rest,
                 amendedAt,
                 decidedAtMicros,
-                inPositions);
+                inPositions,
+                vagueDate);
     }
 
     public OrderKey keyOf(Amendment amendment) {

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param refusedThrough any of the trader's messages through this one may have been refused
  * @param refusing the connection may have refused more since, because its refusals do not wait to be saved
  * @param refused the later messages that may have been refused
+ * @param pastUnknown it began with no checkpoint, and its engine has yet to confirm a catch-up
+ * @param numbering changes whenever the engine's sequence numbers begin again; 0 if that has just happened
  */
 public record FixSession(
         Id id,
@@ -28,7 +30,9 @@ public record FixSession(
         long nextOut,
         long refusedThrough,
         boolean refusing,
-        List<Long> refused) {
+        List<Long> refused,
+        boolean pastUnknown,
+        long numbering) {
     public FixSession {
         refused = Objects.requireNonNullElse(refused, List.of());
     }
@@ -57,7 +61,7 @@ public record FixSession(
     /** A session of which nothing is known, so anything may have been refused in it, and missed since this cursor. */
     static FixSession unknown(Id id, List<Long> cursor) {
         Checkpoint start = Checkpoint.START.at(cursor);
-        return new FixSession(id, 0, 0, start, start, null, 1, 0, true, List.of());
+        return new FixSession(id, 0, 0, start, start, null, 1, 0, true, List.of(), false, 0);
     }
 
     /** The new connection will move the trader's sequence numbers on, after which they say nothing of {@code latest}. */
@@ -73,9 +77,22 @@ public record FixSession(
                         1,
                         0,
                         true,
-                        List.of())
+                        List.of(),
+                        pastUnknown,
+                        0)
                 : new FixSession(
-                        id, newConnection, 0, origin, confirmed, null, nextOut, refusedThrough, refusing, refused);
+                        id,
+                        newConnection,
+                        0,
+                        origin,
+                        confirmed,
+                        null,
+                        nextOut,
+                        refusedThrough,
+                        refusing,
+                        refused,
+                        pastUnknown,
+                        numbering);
     }
 
     /** An equal session that brings no second copy of what has not changed, for the collector to move. */
@@ -90,7 +107,9 @@ public record FixSession(
                 nextOut,
                 refusedThrough,
                 refusing,
-                refused);
+                refused,
+                pastUnknown,
+                numbering);
     }
 
     private Checkpoint own(Checkpoint equal) {

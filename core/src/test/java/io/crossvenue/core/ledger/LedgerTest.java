@@ -63,7 +63,7 @@ class LedgerTest {
 
     private static Command submit(long checkedThrough) {
         return new Command.Submit(
-                KEY, BUY, new Command.Checked(checkedThrough, Holding.NONE), Arrival.UNSEEN, true, false, 0);
+                KEY, BUY, new Command.Checked(checkedThrough, Holding.NONE), Arrival.UNSEEN, true, false, 0, null);
     }
 
     static Command route(int price, long size) {

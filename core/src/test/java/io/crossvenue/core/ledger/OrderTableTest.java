@@ -203,7 +203,8 @@ class OrderTableTest {
                 Trimmed.NONE,
                 ChangeDate.NONE,
                 0,
-                false);
+                false,
+                null);
     }
 
     private void put(Order order) {

@@ -74,7 +74,8 @@ class SpentIdsTest {
                         first.arrival(),
                         false,
                         false,
-                        0),
+                        0,
+                        null),
                 0);
         ledger.apply(new ShardCommand.AdoptRules(LedgerRules.CURRENT), 0);
         number = 2;

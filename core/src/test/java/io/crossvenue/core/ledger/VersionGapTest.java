@@ -22,6 +22,18 @@ class VersionGapTest {
     }
 
     @Test
+    void aLossIsPastEveryCursorOfItsTerm() {
+        Ledger ledger = LedgerTest.withOneOrder();
+        ledger.apply(new ShardCommand.AdoptRules(LedgerRules.CURRENT), 0);
+        ledger.apply(new OrderEdit.Annotate(1, "versions outrun numbers"), 0);
+        long cursor = ledger.version();
+
+        ledger.apply(new HistoryCommand.HistoryLost(0, 0, "a forgotten child"), 0);
+
+        assertThat(ledger.history().lostThrough()).isGreaterThan(cursor).isLessThanOrEqualTo(ledger.version());
+    }
+
+    @Test
     void aVersionFromBeforeTheOldestGapIsOnlyInDoubt() {
         List<VersionGap> gaps = List.of(new VersionGap(50, 100));
 

@@ -253,9 +253,10 @@ class BusyFoldersTest extends ReleasedFolders {
                 .was();
         FixSession.Checkpoint read = new FixSession.Checkpoint(30, 40, List.of(5L));
         routers.ask(front -> front.saveSessions(
-                List.of(new FixSession(id, 7, 1, opened.origin(), read, null, 42, 3, false, List.of(8L)))));
+                List.of(new FixSession(id, 7, 1, opened.origin(), read, null, 42, 3, false, List.of(8L), false, 0))));
         long staleAtMicros = routers.ask(front -> CompletableFuture.completedFuture(front.clockMicros())) + 30_000_000;
-        Terms byFix = buy(12).with(OrderOptions.NONE.withFix(new FixOrigin(3, staleAtMicros, List.of(), null, 0)));
+        Terms byFix =
+                buy(12).with(OrderOptions.NONE.withFix(new FixOrigin(3, staleAtMicros, List.of(), null, 0, null)));
         routers.ask(front -> front.submit(key(half + "-fix"), byFix));
         routers.await(() -> routers.order(half + "-fix").isFinal());
     }

@@ -106,7 +106,7 @@ class FloodTest {
     void aFloodDoesNotTellAReplayOverFixThatItsRemovedOrderNeverEntered() {
         routers = Routers.keepingOrdersFor(1, 20_000);
         Terms replayed = buy(1).with(OrderOptions.NONE.withFix(
-                new FixOrigin(1, routers.world.wallMicros() + 5_000_000, List.of(), null, 0)));
+                new FixOrigin(1, routers.world.wallMicros() + 5_000_000, List.of(), null, 0, null)));
         routers.ask(front -> front.submit(key("replayed"), replayed));
         routers.await(() -> routers.order("replayed").status() == Status.FILLED);
         behindAFlood(Map.of());

@@ -193,7 +193,7 @@ class LostHistoryTest {
     }
 
     private static Terms overFix(long token) {
-        return buy(7).with(OrderOptions.NONE.withFix(new FixOrigin(token, 0, List.of(), null, 0)));
+        return buy(7).with(OrderOptions.NONE.withFix(new FixOrigin(token, 0, List.of(), null, 0, null)));
     }
 
     private Terms forgetTooMany() {

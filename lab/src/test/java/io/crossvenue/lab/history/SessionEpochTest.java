@@ -31,7 +31,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SessionEpochTest {
     private final Routers routers = Routers.trading(1);
     private final Terms terms = buy(100).with(OrderOptions.NONE.withFix(
-            new FixOrigin(1, routers.world.wallMicros() + 120_000_000, List.of(), null, 0)));
+            new FixOrigin(1, routers.world.wallMicros() + 120_000_000, List.of(), null, 0, null)));
     private final SessionEpoch first = logOn("engine");
 
     @Test

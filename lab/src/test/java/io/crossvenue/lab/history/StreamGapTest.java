@@ -1,7 +1,6 @@
 package io.crossvenue.lab.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Order;
@@ -11,14 +10,14 @@ import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
 import io.crossvenue.router.front.Cursor;
 import io.crossvenue.router.front.Front;
+import io.crossvenue.router.front.Front.ReadersPast;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 class StreamGapTest {
     private static final long RETENTION_MILLIS = 20_000;
@@ -54,19 +53,20 @@ class StreamGapTest {
         Cursor saved = loseInARestore(() -> routers.rest("lost"));
         routers.runFor(resumedAtOnce ? 1 : 5_000);
 
-        Heard heard = new Heard();
+        Heard heard = new Heard(ReadersPast.AT_CURSOR);
         routers.ask(front -> CompletableFuture.completedFuture(front.stream("ann", saved, heard)));
         routers.runFor(5_000);
 
         assertThat(heard.messages).containsOnly("gap on 0");
-        assertThat(catchUp(heard.live.join()).messages).isEmpty();
+        // Had it left before the loss was found, it would be told now.
+        Heard again = catchUp(heard.live.join());
+        assertThat(again.messages).isEqualTo(resumedAtOnce ? List.of("gap on 0") : List.of());
+        assertThat(catchUp(again.live.join()).messages).isEmpty();
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "a restore that no venue can show looks like an election",
-            withExceptions = MultipleFailuresError.class)
-    void alsoIfTheLostOrderHadNoChild() {
+    @ParameterizedTest
+    @CsvSource({"BEYOND_CURSOR,1", "BEYOND_CURSOR,5000", "UNKNOWN,1", "UNKNOWN,5000"})
+    void alsoIfTheLostOrderHadNoChild(ReadersPast past, long resumedAfterMillis) {
         Terms tooLow = new Terms(Side.BUY, Outcome.YES, Sizes.of(1), 50, TimeInForce.GTC, 0);
         Cursor saved = loseInARestore(() -> {
             routers.ask(front -> front.submit(Routers.key("lost"), tooLow));
@@ -74,11 +74,32 @@ class StreamGapTest {
             assertThat(routers.order("lost").isFinal()).isFalse();
             assertThat(routers.order("lost").children()).isEmpty();
         });
+        routers.runFor(resumedAfterMillis);
+
+        Heard heard = new Heard(past);
+        Cursor from = past == ReadersPast.UNKNOWN ? Cursor.START : saved;
+        routers.ask(front -> CompletableFuture.completedFuture(front.stream("ann", from, heard)));
         routers.runFor(5_000);
 
-        List<String> heard = catchUp(saved).messages;
+        assertThat(heard.messages).containsOnlyOnce("gap on 0");
+        assertThat(catchUp(catchUp(Cursor.START).live.join(), ReadersPast.BEYOND_CURSOR).messages)
+                .isEmpty();
+        assertThat(catchUp(saved).messages)
+                .as("a reader that heard nothing of what was lost")
+                .isEmpty();
+    }
 
-        assertSoftly(promise -> promise.assertThat(heard).contains("gap on 0"));
+    @Test
+    void aFirstStartAndAnElectionAreNoGap() {
+        routers.trade("seen", 1_00);
+        Heard first = catchUp(Cursor.START, ReadersPast.UNKNOWN);
+        routers.leader().host.kill();
+        routers.runFor(5_000);
+
+        assertThat(first.messages).doesNotContain("gap on 0");
+        assertThat(catchUp(Cursor.START, ReadersPast.UNKNOWN).messages).doesNotContain("gap on 0");
+        assertThat(catchUp(first.live.join(), ReadersPast.BEYOND_CURSOR).messages)
+                .isEmpty();
     }
 
     /** Returns a cursor from before the backups. */
@@ -96,7 +117,11 @@ class StreamGapTest {
     }
 
     private Heard catchUp(Cursor from) {
-        Heard heard = new Heard();
+        return catchUp(from, ReadersPast.AT_CURSOR);
+    }
+
+    private Heard catchUp(Cursor from, ReadersPast past) {
+        Heard heard = new Heard(past);
         routers.ask(front -> {
             Front.Subscription stream = front.stream("", from, heard);
             return heard.live.whenComplete((at, failure) -> stream.close());
@@ -107,6 +132,17 @@ class StreamGapTest {
     private static final class Heard implements Front.StreamListener {
         final List<String> messages = new ArrayList<>();
         final CompletableFuture<Cursor> live = new CompletableFuture<>();
+
+        private final ReadersPast past;
+
+        Heard(ReadersPast past) {
+            this.past = past;
+        }
+
+        @Override
+        public ReadersPast past() {
+            return past;
+        }
 
         @Override
         public void changed(Order order, Cursor after) {

@@ -320,7 +320,7 @@ class VenueAwayAtStartTest {
                         Routers.key(id),
                         Routers.buy(7)
                                 .with(OrderOptions.NONE.withFix(
-                                        new FixOrigin(0, front.clockMicros() + 60_000_000, List.of(), null, 0))));
+                                        new FixOrigin(0, front.clockMicros() + 60_000_000, List.of(), null, 0, null))));
         });
     }
 

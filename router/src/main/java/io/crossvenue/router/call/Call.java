@@ -123,8 +123,13 @@ public sealed interface Call {
      * @param trader empty for every trader
      * @param afterVersion a {@code StreamPosition}
      * @param openedAt stored orders that had ended by this version are not wanted
+     * @param doubtsStartsAfter a start after this version is a gap, if it may have been a restore
      */
-    record Follow(String trader, long afterVersion, long openedAt) implements Call {}
+    record Follow(String trader, long afterVersion, long openedAt, long doubtsStartsAfter) implements Call {
+        public Follow(String trader, long afterVersion, long openedAt) {
+            this(trader, afterVersion, openedAt, Long.MAX_VALUE);
+        }
+    }
 
     /** Nobody awaits the call with the same id any more. Not answered. */
     record Abandon() implements Call {}

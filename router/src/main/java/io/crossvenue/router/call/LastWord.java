@@ -12,6 +12,7 @@ import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.DeskRepair;
 import io.crossvenue.core.desk.DeskRows;
 import io.crossvenue.core.desk.Revision;
+import io.crossvenue.core.order.FixOrigin;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.Terms;
@@ -35,6 +36,9 @@ public record LastWord(Timing timing, long nowMicros) {
     public static final long RESOLUTION_MICROS = 10_000;
     /** A change of this age loses the benefit of the doubt. */
     static final long HELD_MICROS = 250_000;
+
+    /** Cancel-alls are kept for 5 minutes, and the clock that dates a copy may be 2 minutes off. */
+    private static final long COPY_AGE_MAX_MICROS = CancelAllBars.KEPT_MICROS - 120_000_000;
 
     /** Where a change that is already saved stands to this one. */
     private enum Saved {
@@ -77,17 +81,28 @@ public record LastWord(Timing timing, long nowMicros) {
     public void checkSubmit(CancelAllBars bars, OrderKey key, Terms terms) {
         ChangeDate own = timing.date();
         SessionEpoch epoch = timing.epoch();
+        FixOrigin message = terms.options().fix();
         if (!own.equals(ChangeDate.NONE)) {
             // A copy's date and place are those of its second journey, so its engine's own clock has a say too.
             boolean cancelled = epoch != null
                     && timing.firstSentMicros() != 0
                     && bars.cancelledSince(
-                            EngineTime.of(epoch.session().senderCompId(), timing.firstSentMicros()), key, terms);
+                            EngineTime.of(
+                                    epoch.session().senderCompId(),
+                                    timing.firstSentMicros(),
+                                    message == null ? null : message.number()),
+                            key,
+                            terms);
             Saved latest = cancelled ? Saved.SURELY_LATER : Saved.EARLIER;
             for (ChangeDate cancel : bars.datesFrom(own.earliestMicros() - TOLERANCE_MICROS, key, terms)) {
                 latest = Collections.max(List.of(latest, compareStrictly(cancel)));
             }
             refuseIfOvertaken(latest, "cancel of all such orders");
+            if (timing.firstSentMicros() != 0 && nowMicros - own.earliestMicros() > COPY_AGE_MAX_MICROS) {
+                throw new Refusal(
+                        Kind.OVERTAKEN,
+                        "the order was first sent over 3 minutes ago, and a cancel of all such orders may have followed it; send a new one");
+            }
         }
         checkAge();
     }

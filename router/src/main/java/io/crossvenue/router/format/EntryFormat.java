@@ -41,6 +41,7 @@ public final class EntryFormat {
     private static final int KEEPS_TIMELINE = 1;
     private static final int TAGGED = 2;
     private static final int DECIDED_AT = 4;
+    private static final int VAGUE_DATE = 8;
 
     private EntryFormat() {}
 
@@ -68,9 +69,13 @@ public final class EntryFormat {
             RequestFormat.arrival(out, submit.arrival());
             out.code((submit.keepsTimeline() ? KEEPS_TIMELINE : 0)
                     | (submit.tagged() ? TAGGED : 0)
-                    | (submit.decidedAtMicros() == 0 ? 0 : DECIDED_AT));
+                    | (submit.decidedAtMicros() == 0 ? 0 : DECIDED_AT)
+                    | (submit.vagueDate() == null ? 0 : VAGUE_DATE));
             if (submit.decidedAtMicros() != 0) {
                 out.time(submit.decidedAtMicros(), atMicros);
+            }
+            if (submit.vagueDate() != null) {
+                RequestFormat.date(out, submit.vagueDate());
             }
         } else if (command instanceof OrderEdit.StopOrder stop) {
             out.code(STOP_ORDER).number(stop.order()).code(StoredCodes.STOP.of(stop.why()));
@@ -145,7 +150,8 @@ public final class EntryFormat {
         Command.Checked checked = checked(in);
         Arrival arrival = RequestFormat.arrival(in);
         int flags = in.code();
-        ByteReader.require(flags <= (KEEPS_TIMELINE | TAGGED | DECIDED_AT), "a submit has an unknown flag");
+        ByteReader.require(
+                flags <= (KEEPS_TIMELINE | TAGGED | DECIDED_AT | VAGUE_DATE), "a submit has an unknown flag");
         return new Command.Submit(
                 key,
                 terms,
@@ -153,7 +159,8 @@ public final class EntryFormat {
                 arrival,
                 (flags & KEEPS_TIMELINE) != 0,
                 (flags & TAGGED) != 0,
-                (flags & DECIDED_AT) == 0 ? 0 : in.time(atMicros));
+                (flags & DECIDED_AT) == 0 ? 0 : in.time(atMicros),
+                (flags & VAGUE_DATE) == 0 ? null : RequestFormat.date(in));
     }
 
     private static void checked(ByteWriter out, Command.Checked checked) {

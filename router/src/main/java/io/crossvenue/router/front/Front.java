@@ -342,6 +342,10 @@ public interface Front {
 
     /** Hears a stream. */
     interface StreamListener {
+        default ReadersPast past() {
+            return ReadersPast.AT_CURSOR;
+        }
+
         /** Called first, without waiting for any shard. A stream resumed from here gives all that this one owes. */
         default void opened(Cursor at) {}
 
@@ -358,6 +362,18 @@ public interface Front {
         default void whenReady(Runnable nextPage) {
             nextPage.run();
         }
+    }
+
+    /**
+     * How much a stream's reader may have heard before. A restore looks like a power cut unless a cursor lies in what it lost, so
+     * either is a gap for a reader who may have heard more than its cursor says.
+     */
+    enum ReadersPast {
+        AT_CURSOR,
+        /** The cursor trails its reader, and may itself have been restored. */
+        BEYOND_CURSOR,
+        /** The reader's cursor may have been lost. */
+        UNKNOWN
     }
 
     /** A stream that is being followed. */

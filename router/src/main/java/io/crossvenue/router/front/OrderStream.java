@@ -84,7 +84,7 @@ final class OrderStream implements Front.Subscription {
         boolean tellsOfGap;
 
         OnShard(Source source, long from, boolean resumed) {
-            tellsOfGap = resumed;
+            tellsOfGap = resumed || listener.past() == Front.ReadersPast.UNKNOWN;
             this.source = source;
             // Cursors of 0.3.0 can say "now", and nothing tells when that was.
             heard = from == StreamPosition.FROM_NOW ? StreamPosition.openingSince(0) : from;
@@ -98,10 +98,18 @@ final class OrderStream implements Front.Subscription {
             if (!closed) {
                 // Once it has caught up it need only not go back, which takes no leader.
                 unfollow = source.follow(
-                        new Call.Follow(trader, heard, everCaughtUp ? 0 : openedAt),
+                        new Call.Follow(trader, heard, everCaughtUp ? 0 : openedAt, doubtsStartsAfter()),
                         everCaughtUp ? heard : ShardReads.CONFIRMED,
                         this);
             }
+        }
+
+        private long doubtsStartsAfter() {
+            return switch (listener.past()) {
+                case AT_CURSOR -> Long.MAX_VALUE;
+                case BEYOND_CURSOR -> StreamPosition.storedAfter(heard);
+                case UNKNOWN -> everCaughtUp ? heard : 0;
+            };
         }
 
         @Override

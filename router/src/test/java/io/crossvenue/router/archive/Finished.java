@@ -92,7 +92,8 @@ public final class Finished {
                 Trimmed.NONE,
                 ChangeDate.NONE,
                 0,
-                false);
+                false,
+                null);
     }
 
     /** Lets the time pass, and returns how many orders are then removed. */
@@ -183,6 +184,7 @@ public final class Finished {
                 Trimmed.NONE,
                 ChangeDate.NONE,
                 0,
-                false);
+                false,
+                null);
     }
 }

@@ -60,7 +60,7 @@ class BinaryFormatsTest {
     private static final CommandBatch ENTRY = new CommandBatch(
             AT,
             List.of(
-                    new Command.Submit(KEY, TERMS, new Command.Checked(7, Holding.NONE), ARRIVAL, true, false, 0),
+                    new Command.Submit(KEY, TERMS, new Command.Checked(7, Holding.NONE), ARRIVAL, true, false, 0, null),
                     new Command.Route(1, INTENT),
                     new Command.Report(1, "K001-1", ChildState.FILLED, 60_00, List.of(FILL), 0, ""),
                     new OrderEdit.StopOrder(1, Stop.TRADER, "ann", "c1"),
@@ -92,7 +92,8 @@ class BinaryFormatsTest {
             Trimmed.NONE,
             ChangeDate.NONE,
             0,
-            false);
+            false,
+            null);
 
     @Test
     void anyOrderComesBackAsCborWouldBringIt() {

@@ -8,7 +8,6 @@ import io.crossvenue.core.ledger.CancelCommand;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.order.FixOrigin.SessionLogon;
 import io.crossvenue.core.order.Order;
-import io.crossvenue.core.order.TokenRange;
 import io.crossvenue.core.session.SessionEpoch;
 import io.crossvenue.router.call.Call;
 import io.crossvenue.router.call.LastWord;
@@ -17,7 +16,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Which orders a cancel-all ends. If its date is vague, those are only the ones that surely came before it.
+ * Which orders a cancel-all ends. If its date or theirs is vague, those are only the ones that surely came before it.
  *
  * @param leavesDoubt it spares an open order that may have come before it too, so it must not be confirmed
  */
@@ -44,20 +43,22 @@ public record CancelReach(CancelCommand.CancelAll command, boolean leavesDoubt) 
                 epoch == null ? null : new SessionLogon(epoch.session().senderCompId(), epoch.logon()),
                 call.name().resent(),
                 ledger.desk().kills().contains(new Kill(Kill.Scope.TRADER, trader)),
-                call.name().sent());
+                call.name().sent(),
+                date);
         // A repeat stops nothing more, so it leaves the doubt of its first attempt.
         CancelAllBars.Bar bar = new CancelAllBars.Bar(call.orders(), date, call.name());
         ChangeDate first = bars.firstDateOf(bar);
         boolean takenOver = epoch != null && ledger.epochs().isTakenOver(epoch);
-        MassCancel least = cancel.sparingAfter(sureMicros(first) + errorMicros);
-        MassCancel most =
-                cancel.sparingAfter(first.latestMicros() + errorMicros).byDatesAlone();
-        boolean leavesDoubt = (sureMicros(first) < first.latestMicros() || takenOver)
-                && anyUnstopped(
-                        ledger,
-                        trader,
-                        takenOver ? 0 : first.earliestMicros() - LastWord.TOLERANCE_MICROS,
-                        order -> most.covers(order) && !least.covers(order));
+        MassCancel saved = cancel.dated(first, sureMicros(first) + errorMicros);
+        // An exact cancel spares nothing that had entered by its own time.
+        long sinceMicros = sureMicros(first) < first.latestMicros()
+                ? first.earliestMicros() - LastWord.TOLERANCE_MICROS
+                : saved.sparesAfterMicros();
+        boolean leavesDoubt = anyUnstopped(
+                ledger,
+                trader,
+                takenOver ? 0 : sinceMicros,
+                order -> saved.sparesInDoubt(order, first.latestMicros() + errorMicros, takenOver));
         return new CancelReach(
                 new CancelCommand.CancelAll(cancel, date, call.name()),
                 leavesDoubt || (cancel.resent() && bars.has(bar) && firstSparedAnEarlierOrder(ledger, cancel, first)));
@@ -65,20 +66,13 @@ public record CancelReach(CancelCommand.CancelAll command, boolean leavesDoubt) 
 
     /** The first attempt's Logon is not stored, so only the orders that it left show that it had been taken over. */
     private static boolean firstSparedAnEarlierOrder(Ledger ledger, MassCancel copy, ChangeDate first) {
-        MassCancel earlier = new MassCancel(
-                copy.orders(),
-                first.earliestMicros() - 1,
-                Long.MAX_VALUE,
-                TokenRange.NONE,
-                null,
-                true,
-                copy.sparesOperators(),
-                null);
+
         return anyUnstopped(
                 ledger,
                 copy.orders().trader(),
                 0,
-                order -> earlier.covers(order) && ledger.kills().stopOf(order) == null);
+                order -> copy.selectsFromBefore(order, first.earliestMicros())
+                        && ledger.kills().stopOf(order) == null);
     }
 
     /** A client that says when it decided is believed. */

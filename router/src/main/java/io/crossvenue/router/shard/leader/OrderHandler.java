@@ -108,12 +108,7 @@ public final class OrderHandler {
                                     checkLastWord(caller, call, lastWord);
                                     OrderBudget.of(context).checkSubmit(ahead().orders());
                                     OrderBudget.of(context).checkPosition(ahead().positions(), key);
-                                    return term.leader.submit(
-                                            key,
-                                            call.terms(),
-                                            checked,
-                                            lastWord.date().earliestMicros(),
-                                            caller.by());
+                                    return term.leader.submit(key, call.terms(), checked, lastWord.date(), caller.by());
                                 }),
                                 true));
             } else if (earlier.key().equals(key) && earlier.submitted().sameAs(call.terms())) {

@@ -65,6 +65,10 @@ public final class CommittedLedger {
         return ledger.get().skipped(version);
     }
 
+    long mayHaveLostThrough() {
+        return ledger.get().mayHaveLostThrough();
+    }
+
     boolean surelySkipped(long version) {
         return ledger.get().surelySkipped(version);
     }

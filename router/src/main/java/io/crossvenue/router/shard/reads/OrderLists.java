@@ -133,10 +133,10 @@ final class OrderLists {
         long after = call.afterVersion() > committed.version() ? StreamPosition.FROM_NOW : call.afterVersion();
         long storedAfter = Math.max(call.openedAt(), StreamPosition.storedAfter(after));
         boolean foreign = call.afterVersion() > committed.version() || committed.surelySkipped(storedAfter);
-        // A FIX session's cursor is restored with the log, so only its age shows that it has missed a loss.
+        boolean mayHaveMissedALoss = call.doubtsStartsAfter() < committed.mayHaveLostThrough();
         Consumer<Kept> catchUp = kept -> followers.caughtUp(
                 caller,
-                call.trader(),
+                call,
                 merge(
                         committed.changedAfter(call.trader(), after, CATCH_UP_PAGE),
                         applied(kept.orders),
@@ -144,6 +144,7 @@ final class OrderLists {
                         CATCH_UP_PAGE),
                 committed.version(),
                 foreign
+                        || mayHaveMissedALoss
                         || storedAfter
                                 < Math.max(kept.wholeAfter, committed.history().lostThrough()));
         if (storedAfter >= committed.evictedThrough()) {

@@ -86,11 +86,15 @@ public final class ReplicaReads {
 
     /** An entry has been applied. Its changes are in version order. */
     public void applied(Collection<Order> changed) {
+        long before = publishedVersion;
         publishedVersion = committed.version();
-        followers.publish(changed, publishedVersion);
         boolean lost = committed.history().loss().startsWith(History.LOST);
+        long doubtedThrough = committed.mayHaveLostThrough();
+        followers.publish(changed, publishedVersion);
         if (lost && !toldOfLoss) {
-            followers.tellOfGap(publishedVersion);
+            followers.tellOfGap(publishedVersion, any -> true);
+        } else if (before < doubtedThrough) {
+            followers.tellOfGap(publishedVersion, call -> call.doubtsStartsAfter() < doubtedThrough);
         }
         toldOfLoss = lost;
     }

@@ -3,6 +3,7 @@ package io.crossvenue.router.shard.reads;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.router.archive.OrderPage;
+import io.crossvenue.router.call.Call;
 import io.crossvenue.router.call.Caller;
 import io.crossvenue.router.call.Notice;
 import java.util.ArrayList;
@@ -10,6 +11,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** The streams that have caught up with this replica, and hear of each change as it is applied. */
 final class StreamFollowers {
@@ -17,15 +19,15 @@ final class StreamFollowers {
     private final List<Followed> touched = new ArrayList<>();
 
     private static final class Followed {
-        final List<Caller> callers = new ArrayList<>(1);
+        final Map<Caller, Call.Follow> callers = new LinkedHashMap<>(2);
         final List<Order> changed = new ArrayList<>(1);
     }
 
     /** Tells a page of a catch-up. If it was the last, the caller goes on to hear every change. */
-    void caughtUp(Caller caller, String trader, OrderPage page, long version, boolean afterGap) {
+    void caughtUp(Caller caller, Call.Follow call, OrderPage page, long version, boolean afterGap) {
         if (tell(caller, page, version, afterGap)) {
-            List<Caller> callers = byTrader.computeIfAbsent(trader, name -> new Followed()).callers;
-            callers.add(caller);
+            Map<Caller, Call.Follow> callers = byTrader.computeIfAbsent(call.trader(), name -> new Followed()).callers;
+            callers.put(caller, call);
             caller.whenGone(() -> callers.remove(caller));
         }
     }
@@ -48,23 +50,27 @@ final class StreamFollowers {
         for (Followed followed : touched) {
             OrderPage page = OrderPage.of(followed.changed, Integer.MAX_VALUE);
             followed.changed.clear();
-            followed.callers.removeIf(caller -> !tell(caller, page, version, false));
+            followed.callers.keySet().removeIf(caller -> !tell(caller, page, version, false));
         }
         touched.clear();
     }
 
-    /** History was lost, and any of them may know of an order that is gone. */
-    void tellOfGap(long version) {
+    /** History may have been lost, and these followers may know of an order that is gone. */
+    void tellOfGap(long version, Predicate<Call.Follow> concerned) {
         OrderPage none = OrderPage.of(List.of(), 1);
-        byTrader.values()
-                .forEach(
-                        followed -> List.copyOf(followed.callers).forEach(caller -> tell(caller, none, version, true)));
+        for (Followed followed : byTrader.values()) {
+            new LinkedHashMap<>(followed.callers).forEach((caller, call) -> {
+                if (concerned.test(call)) {
+                    tell(caller, none, version, true);
+                }
+            });
+        }
     }
 
     /** Each follows again from its cursor. */
     void dismissAll() {
         Refusal replaced = new Refusal(Refusal.Kind.UNAVAILABLE, "the replica has taken a snapshot from another");
-        byTrader.values().forEach(followed -> followed.callers.forEach(caller -> caller.refuse(replaced)));
+        byTrader.values().forEach(followed -> followed.callers.keySet().forEach(caller -> caller.refuse(replaced)));
         byTrader.clear();
     }
 
