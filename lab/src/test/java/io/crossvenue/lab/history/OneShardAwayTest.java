@@ -30,6 +30,8 @@ import org.opentest4j.MultipleFailuresError;
 
 /** Two shards, of which a router has only one in reach. */
 class OneShardAwayTest {
+    private static final long SLOW_START_MILLIS = 5_000;
+
     private Routers routers;
 
     @Test
@@ -191,13 +193,22 @@ class OneShardAwayTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "no key can be confirmed, and nothing withdraws the children meanwhile",
-            withExceptions = MultipleFailuresError.class)
     void afterAPowerCutACancelledOrderLeavesItsVenueThoughAnotherShardIsDown() {
         OrderRef order = restOnShard0AndCutThePower();
+        routers.runFor(PATIENCE.toMillis() - SLOW_START_MILLIS);
 
         assertStoppedBy(front -> front.cancel(ANN, order));
+    }
+
+    @Test
+    void anOrderThatWasWithdrawnMeanwhileRestsAgainOnceThatShardIsBack() {
+        restOnShard0AndCutThePower();
+        routers.await(() -> routers.liveAtVenue() == 0);
+
+        routers.nodes.get(5).start();
+
+        routers.await(() -> routers.liveAtVenue() == 1);
+        assertThat(routers.ask(Front::confirmDesk).kills()).isEmpty();
     }
 
     @Test
@@ -232,7 +243,7 @@ class OneShardAwayTest {
         routers.nodes.forEach(Routers.Node::start);
         routers.runFor(300);
         routers.nodes.get(5).machine.powerOff();
-        routers.runFor(PATIENCE.toMillis());
+        routers.runFor(SLOW_START_MILLIS);
 
         assertThat(routers.nodes.subList(0, 3)).anyMatch(Routers.Node::leads);
         assertThat(routers.nodes.subList(3, 5)).noneMatch(Routers.Node::leads);

@@ -7,11 +7,13 @@ import io.crossvenue.core.history.History;
 import io.crossvenue.core.lead.ShardHealth;
 import io.crossvenue.core.ledger.HistoryCommand;
 import io.crossvenue.core.ledger.Ledger;
+import io.crossvenue.core.order.Order;
 import io.crossvenue.router.call.Caller;
 import io.crossvenue.router.shard.leader.LeaderTerm;
 import io.crossvenue.router.shard.leader.RouterContext;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -27,6 +29,9 @@ public final class Reopening {
     /** Within a front's patience, and longer than a venue that lets the old connection win keeps us out. */
     private static final long HELD_NS = 2_500 * Time.MILLIS;
 
+    /** Longer than routers that start together take, since a withdrawn order loses its place. */
+    private static final long WITHDRAW_AFTER_NS = 20_000 * Time.MILLIS;
+
     private static final long LOOK_NS = 20 * Time.MILLIS;
     private static final int WAITING_MAX = 5_000;
 
@@ -40,6 +45,8 @@ public final class Reopening {
     private final Set<Integer> uncompared = new TreeSet<>();
 
     private final Set<Integer> asked = new HashSet<>();
+    private final Set<Integer> answered = new HashSet<>();
+    private boolean withdrawn;
     private Runnable changed = () -> {};
     private boolean closed;
     private boolean lostElsewhere;
@@ -112,8 +119,26 @@ public final class Reopening {
             waiting.forEach(each -> refuse(each.caller));
             waiting.clear();
         }
+        if (!withdrawn && term.nowNs() - closedAtNs >= WITHDRAW_AFTER_NS && !answered.containsAll(others)) {
+            withdrawChildren();
+        }
         others.stream().filter(asked::add).forEach(this::ask);
         term.after(LOOK_NS, this::look);
+    }
+
+    /** No key can be confirmed until every shard has had a leader, so no trader could cancel them. */
+    private void withdrawChildren() {
+        withdrawn = true;
+        Iterator<Order> orders = committed.orders().open().toList().iterator();
+        term.inSlices(() -> {
+            if (orders.hasNext()) {
+                orders.next().unsettledChildren().stream()
+                        .filter(child ->
+                                child.intent().resting() && !child.state().ended())
+                        .forEach(child -> term.leader.gateway(child.venue()).cancel(child.id()));
+            }
+            return orders.hasNext();
+        });
     }
 
     /** Only whole lists can show that the restore which another shard found has spared this one. */
@@ -143,6 +168,9 @@ public final class Reopening {
     /** A shard that has found a loss keeps this one closed until its kill switch has arrived here. */
     private void heard(int shard, @Nullable ShardHealth health) {
         asked.remove(shard);
+        if (health != null) {
+            answered.add(shard);
+        }
         if (health != null) {
             uncompared.remove(shard);
         }
