@@ -12,7 +12,7 @@
 
 So a desk with resting children goes on after one list, with no operator. The doubt is in the log (`PossiblePull`), and outlasts a change of leader. Each outage has its own. At first a second outage only extended the first one's doubt, and a model-run tester showed that this froze orders whose children were live.
 
-**Noticing the outage.** A quiet shard logs nothing for ten seconds, so a gap in the log shows nothing. Each replica instead notes that it has started, or has known no leader for 3 s, which covers pauses too (`OutageWatch`). It forgets that once it follows a leader that has committed an entry of its own.
+**Noticing the outage.** A quiet shard logs nothing for ten seconds, so a gap in the log shows nothing. Each replica instead notes that it has started, or that for 3 s no leader with a majority has answered it (`OutageWatch`). It forgets that once a leader says that it has dealt with any outage. At first a follower went by whom it believed to lead. A model-run tester showed that its own pause then passed for an outage.
 
 **Options that were rejected.**
 
@@ -22,10 +22,13 @@ So a desk with resting children goes on after one list, with no operator. The do
 
 **Whose word counts.** At first any router of the placement could say that it had made no pull, even on an empty disk, and a retired one was not asked. Now the log holds each router's seat, which is new for a folder that began empty, as of the last time that all were in touch. A doubt keeps that list, and only those folders can end it.
 Comparing a folder's age with the outage's start needs no entry, but one slow clock would then decide.
-The kill request is also noted beside the witnesses, so with no reboot it outlasts an empty, old, full or hung disk.
+The kill request is also noted beside the witnesses, so with no reboot it outlasts an empty, old, full or hung disk. A file with a random name tells an operator's deletion of the request from an old disk. The bare folder did that at first, but a backup can hold one too.
+A folder with a new peer address has a new seat, and so cannot end a doubt. That costs an operator's word after a full restart, but such a folder may be a backup on a new machine.
+A router that is not in use counts too, if it was running before the outage.
 
 **What is left.** `PullOutlivesItsRouterTest` has a marked test for each of the first two.
 
 - *New orders trade until the router returns.* Holding them too was built. It stopped the desk in five tests of other promises, such as a power cut that also costs a disk. With no child at a venue, the other two routers see the same with and without a pull, and without one they are promised to trade.
 - *A router that returns rebooted, on a copy of its disk from before the pull,* looks just like one that lost power. Distrusting every rebooted router would need an operator after each power cut.
+- *A spare router that is first started during the outage,* pulls and dies is known to no other.
 - *A pull that died in the middle of a venue* leaves a live child there, which frees an order whose cancel was already logged. That pull never reported the venue as clear.

@@ -7,6 +7,7 @@
 **Cause.** Followers answer heartbeats while their syncs wait, so the leader heard a majority.
 
 **Fix.** A leader whose entries have waited 3 s with no commit says that it lacks a majority, and names the followers that lag, or its own disk. No router is then ready, and each allows a pull. Silencing slow followers would have caused elections, which need disks too.
+On real processes the pull then still failed, since the leader took its session back at once. Such a leader now logs on nowhere, and steps down when it hears of a pull.
 
 **Cost.** An idle shard notices only once something is proposed, such as the kill.
 

@@ -406,6 +406,14 @@ public final class HistoryIntegrity implements History {
         return restart.closed() && !unlisted.isEmpty() && moveOn(restart.awaiting(unlisted));
     }
 
+    public boolean otherShardWaits() {
+        long doubtMicros = unnamedThroughMicros();
+        return !restart.closed()
+                && !restart.waived().isEmpty()
+                && doubtMicros > restart.earlierDoubtMicros()
+                && moveOn(restart.withEarlierDoubt(doubtMicros));
+    }
+
     public boolean reopened() {
         return restart.closed() && moveOn(restart.reopened());
     }

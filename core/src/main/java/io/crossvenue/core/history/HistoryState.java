@@ -140,6 +140,20 @@ public record HistoryState(
                     earlierDoubtMicros);
         }
 
+        Restart withEarlierDoubt(long micros) {
+            return new Restart(
+                    serial,
+                    atMicros,
+                    lastEntryMicros,
+                    ordersThrough,
+                    unchecked,
+                    waived,
+                    closed,
+                    copied,
+                    nothingRestored,
+                    micros);
+        }
+
         Restart reopened() {
             return new Restart(
                     serial,

@@ -171,4 +171,12 @@ public sealed interface HistoryCommand extends Command {
             return ledger.integrity().dropForgotten();
         }
     }
+
+    /** If this shard has reopened, that one has had a later start, and what an operator now says is about that start. */
+    record OtherShardWaits() implements HistoryCommand {
+        @Override
+        public boolean applyTo(Ledger ledger, long atMicros) {
+            return ledger.integrity().otherShardWaits();
+        }
+    }
 }

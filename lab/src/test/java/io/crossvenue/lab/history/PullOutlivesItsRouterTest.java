@@ -14,6 +14,7 @@ import io.crossvenue.venue.config.Fault;
 import io.crossvenue.venue.config.Faults;
 import io.crossvenue.venue.config.VenueEvent;
 import io.crossvenue.virtual.Storage;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -184,6 +185,27 @@ class PullOutlivesItsRouterTest {
         routers.runFor(1_000);
 
         assertSoftly(promise -> promise.assertThat(routers.liveAtVenue()).isZero());
+    }
+
+    @Test
+    void aBackupFromAfterARequestWasDeletedHidesNoLaterPull() {
+        routers.partition(third);
+        routers.result(third.router.pull("ops"));
+        third.host.kill();
+        third.machine.start().disk().delete(Path.of("/data/pull/kill-request"));
+        Storage.Image backup = third.machine.disk().copy();
+        routers.world.healAll();
+        third.start();
+        routers.runFor(5_000);
+        assertThat(routers.ask(front -> front.health(0)).kills()).isEmpty();
+        place(State.RECALLED);
+        outage(Loss.CRASH, true);
+
+        third.machine.disk().restore(backup);
+        third.start();
+        routers.runFor(10_000);
+
+        assertThat(routers.liveAtVenue()).isZero();
     }
 
     @Test

@@ -68,6 +68,8 @@ class SickDisksTest {
                     .isFalse();
             routers.result(asked.router.pull("ops"));
             routers.await(() -> routers.result(asked.router.pullReport()).done());
+            assertThat(routers.result(asked.router.pullReport()).sessions())
+                    .allMatch(session -> session.failure().isEmpty());
         }
         assertThat(routers.liveAtVenue()).isZero();
     }

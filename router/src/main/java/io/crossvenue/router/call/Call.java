@@ -84,7 +84,7 @@ public sealed interface Call {
     record Resume(String orderId) implements Call, Write {}
 
     /** Answered with {@link Notice.Saved}. */
-    record Waive(String venue, boolean nothingRestored) implements Call, Write {}
+    record Waive(String venue, boolean nothingRestored, boolean anyShardWaits) implements Call, Write {}
 
     /** Orders with numbers below the one given, highest first. Answered with {@link Notice.Many}. */
     record Newest(String owner, boolean openOnly, long beforeNumber, int limit) implements Call {}

@@ -55,6 +55,10 @@ public final class RouterContact {
         }
     }
 
+    public boolean anyPulls() {
+        return !pulling.isEmpty();
+    }
+
     boolean isPulling(int router) {
         return pulling.contains(router);
     }

@@ -282,10 +282,15 @@ public final class ClusterFront implements Front {
 
     @Override
     public CompletableFuture<?> waive(String by, String venue, boolean nothingRestored, Timing timing) {
-        return Futures.all(IntStream.range(0, shards.size())
-                .mapToObj(shard ->
-                        dispatch.call(shard, by, new Call.Waive(venue, nothingRestored), timing, Notice.Saved.class))
-                .toList());
+        CompletableFuture<Boolean> anyWaits = Futures.all(
+                        IntStream.range(0, shards.size()).mapToObj(this::health).toList())
+                .thenApply(all -> all.stream()
+                        .anyMatch(health -> !health.uncheckedVenues().isEmpty()));
+        return (nothingRestored ? anyWaits : anyWaits.exceptionally(unheard -> false))
+                .thenCompose(waits -> Futures.all(IntStream.range(0, shards.size())
+                        .mapToObj(shard -> dispatch.call(
+                                shard, by, new Call.Waive(venue, nothingRestored, waits), timing, Notice.Saved.class))
+                        .toList()));
     }
 
     @Override

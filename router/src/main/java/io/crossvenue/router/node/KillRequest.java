@@ -15,6 +15,7 @@ import io.crossvenue.router.front.PartlySaved;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -27,11 +28,12 @@ import org.slf4j.LoggerFactory;
 final class KillRequest {
     private static final Logger LOG = LoggerFactory.getLogger(KillRequest.class);
     private static final String FILE = "kill-request";
+    private static final String MARK = "made-";
     private static final long RETRY_NS = 100 * Time.MILLIS;
     private static final long SAVE_WITHIN_NS = 1_000 * Time.MILLIS;
 
     private final Host host;
-    private final boolean folderFound;
+    private final List<String> foundAtStart;
     private final Loop loop;
     private final Path dataDir;
     private final Path folder;
@@ -47,7 +49,8 @@ final class KillRequest {
 
     private @Nullable WitnessNote note;
 
-    private record Noted(boolean saved, String operator) {}
+    /** @param mark names an empty file that was saved with the request; 0 if none was */
+    private record Noted(long mark, String operator) {}
 
     /** Call it from outside any loop. Everything else is on the loop, to which the front belongs too. */
     KillRequest(Host host, Loop loop, Path dataDir, Supplier<Front> front, Consumer<Boolean> pending) {
@@ -58,7 +61,7 @@ final class KillRequest {
         this.front = front;
         folder = dataDir.resolve("pull");
         worker = host.newWorker("kill-request");
-        folderFound = host.disk().exists(folder);
+        foundAtStart = host.disk().list(folder);
         if (host.disk().exists(folder.resolve(FILE))) {
             String saved = StandardCharsets.UTF_8
                     .decode(WholeFiles.read(host.disk(), folder.resolve(FILE)))
@@ -67,12 +70,12 @@ final class KillRequest {
         }
     }
 
-    /** Takes up a request that the disk has lost, or never took. An operator who deletes the file leaves its folder. */
+    /** Takes up a request that the disk has lost, or never took. An operator who deletes the file leaves its mark. */
     void keepIn(WitnessNote kept) {
         note = kept;
-        Noted noted = kept.read(from ->
-                new Noted(BinaryFields.flag(from), new String(BinaryFields.bytes(from), StandardCharsets.UTF_8)));
-        if (noted != null && !(noted.saved && folderFound)) {
+        Noted noted = kept.read(
+                from -> new Noted(from.getLong(), new String(BinaryFields.bytes(from), StandardCharsets.UTF_8)));
+        if (noted != null && !foundAtStart.contains(MARK + noted.mark)) {
             start(noted.operator);
             save(noted.operator, failure -> {});
         } else if (by.isEmpty()) {
@@ -101,13 +104,14 @@ final class KillRequest {
     }
 
     private void save(String operator, Consumer<String> saved) {
-        note(new Noted(false, operator));
+        note(new Noted(0, operator));
+        long mark = host.newRandom().nextLong(1, Long.MAX_VALUE);
         int takenBefore = taken;
         worker.execute(() -> {
-            String failure = write(operator);
+            String failure = write(operator, mark);
             loop.execute(() -> {
                 if (failure.isEmpty() && taken == takenBefore) {
-                    note(new Noted(true, operator));
+                    note(new Noted(mark, operator));
                 }
                 saved.accept(failure);
             });
@@ -118,14 +122,15 @@ final class KillRequest {
         byte[] operator = noted.operator.getBytes(StandardCharsets.UTF_8);
         if (note != null) {
             note.write(
-                    1 + Integer.BYTES + operator.length,
-                    to -> BinaryFields.putBytes(to.put(BinaryFields.flag(noted.saved)), operator));
+                    Long.BYTES + Integer.BYTES + operator.length,
+                    to -> BinaryFields.putBytes(to.putLong(noted.mark), operator));
         }
     }
 
-    private String write(String operator) {
+    private String write(String operator, long mark) {
         try {
             WholeFiles.replace(host.disk(), folder, FILE, operator.getBytes(StandardCharsets.UTF_8));
+            WholeFiles.replace(host.disk(), folder, MARK + mark, new byte[0]);
             host.disk().syncFolder(dataDir);
             return "";
         } catch (UncheckedIOException e) {

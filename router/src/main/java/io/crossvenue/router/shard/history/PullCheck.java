@@ -45,6 +45,9 @@ final class PullCheck {
     }
 
     private void look() {
+        if (contact.anyPulls() && term.lacksMajority()) {
+            term.stepDown(); // Some venues refuse the pull while this leader has the session.
+        }
         List<RouterSeat> heard = contact.withoutAPull();
         if (!heard.isEmpty()
                 && !(heard.equals(history().routers())
@@ -68,7 +71,7 @@ final class PullCheck {
             term.leader.propose(
                     new ShardCommand.Alert(
                             "router",
-                            "orders from before the loss of the majority are paused, since a router that is away, or has lost its disk, may have pulled their children."
+                            "orders from before the loss of the majority are paused, since a router that is away, or has another disk or address, may have pulled their children."
                                     + " If it did, run: crossvenue admin kill desk. If not, start it, or run: crossvenue admin unkill desk"));
         }
     }

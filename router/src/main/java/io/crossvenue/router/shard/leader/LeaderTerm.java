@@ -55,6 +55,8 @@ public final class LeaderTerm implements LeaderListener, Time {
 
     private Predicate<Order> awaitsRenewal =
             order -> !order.terms().options().lease().isEmpty();
+    private static final long LOGON_RETRY_NS = 20 * Time.MILLIS;
+
     private final RouterContext context;
     private final LeaderFailures failures;
     private final TermGuard guard;
@@ -150,7 +152,7 @@ public final class LeaderTerm implements LeaderListener, Time {
                         leader.gateway(name),
                         venue.adapter().pace(),
                         context.dialer(loop, shard, venue, terms.logonName(), reports, guard),
-                        this::whenConfirmed,
+                        this::whenFitToLogOn,
                         task -> ifOthersLoggedOn(name, task),
                         text -> alert(name, text));
                 sessions.put(name, session);
@@ -201,6 +203,19 @@ public final class LeaderTerm implements LeaderListener, Time {
     @Override
     public boolean awaitsRenewal(Order order) {
         return awaitsRenewal.test(order);
+    }
+
+    /** A leader that can commit nothing can send no cancel, so it must not take a session from a pull. */
+    private void whenFitToLogOn(Runnable dial) {
+        if (lacksMajority()) {
+            after(LOGON_RETRY_NS, () -> whenFitToLogOn(dial));
+        } else {
+            whenConfirmed(dial);
+        }
+    }
+
+    public boolean lacksMajority() {
+        return replica.status().lacksMajority();
     }
 
     @Override

@@ -117,6 +117,9 @@ record ShardCalls(
                     Refusal.Kind.CONFLICT,
                     "history has been found lost since the last start, so waive without saying that nothing was restored");
         }
+        if (waive.anyShardWaits()) {
+            term.leader.propose(new HistoryCommand.OtherShardWaits());
+        }
         term.leader.propose(new HistoryCommand.Waive(waive.venue(), caller.by(), waive.nothingRestored()));
         term.tellWhenCommitted(caller, new Notice.Saved(caller.id()));
     }
