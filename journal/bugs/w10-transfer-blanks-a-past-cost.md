@@ -8,6 +8,8 @@
 
 **Fix.** The shard keeps a `BookedAdjustment` for each. `SpanEdge` takes the record of the first booking since the cut-off, and adds any adjustment with an earlier date that reached the shard after it. The search and the second pass over a trader's orders are gone.
 
-**Cost.** A cost is empty if the next booking after the cut-off is an adjustment from before the upgrade, or a fill from before 0.5.0.
+That emptied the cost of a day whose next booking was an adjustment of 0.5.0, as a model-run tester of upgrades showed. For such a day alone, `UnrecordedCost` books again from the last record before it, or else works back from the next.
+
+**Cost.** Such a day reads all of its trader's orders. Its cost stays empty if those are gone, and the adjustment was an undo or closed everything.
 
 **Test.** `BooksTest.aTransferKeepsYesterdaysCostAndProfit` and `RandomBooksTest`.

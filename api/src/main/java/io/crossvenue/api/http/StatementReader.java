@@ -2,6 +2,7 @@ package io.crossvenue.api.http;
 
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderIds;
+import io.crossvenue.core.order.RemovedTrades;
 import io.crossvenue.core.position.Stakes;
 import io.crossvenue.core.position.Statement;
 import io.crossvenue.router.call.SpanStart;
@@ -27,6 +28,9 @@ public final class StatementReader {
     private final SpanStart start;
     private final Statement statement;
     private final OrdersMet met = new OrdersMet();
+    private final OrderList allOrders;
+    private boolean readsAll;
+    private RemovedTrades removed = RemovedTrades.NONE;
 
     /** Null once the planned lists have been read. */
     private @Nullable OrderList list;
@@ -66,8 +70,9 @@ public final class StatementReader {
         shards = stakes.size();
         start = new SpanStart(span.fromMicros);
         statement = new Statement(span.fromMicros, span.toMicros, stakes);
+        allOrders = new OrderList(at -> front.orders(trader, false, at, PAGE), Cursor.START, null);
         if (span.upgraded) {
-            list = new OrderList(at -> front.orders(trader, false, at, PAGE), Cursor.START, null);
+            readAll();
         } else if (stakes.stream().anyMatch(shard -> !shard.all().isEmpty())) {
             List<Long> after = new ArrayList<>(Collections.nCopies(shards, 0L));
             span.firsts.forEach(first -> after.set(shardOf(first), first.version() - 1));
@@ -91,12 +96,16 @@ public final class StatementReader {
     /** The next orders. After a failure it asks for the same ones again. */
     public CompletableFuture<Front.Page> page() {
 
+        if (list == null && !readsAll && statement.needsOlderOrders()) {
+            readAll();
+        }
         OrderList read = list;
         if (read == null) {
             return CompletableFuture.completedFuture(new Front.Page(List.of(), null));
         }
         return read.page.apply(read.at).thenApply(page -> {
             start.requireAfterBookings(page.removed());
+            removed = removed.and(page.removed());
             Cursor next = page.next();
             list = next == null ? read.then : new OrderList(read.page, next, read.then);
             return new Front.Page(page.orders(), Cursor.START);
@@ -114,7 +123,15 @@ public final class StatementReader {
     }
 
     public List<List<String>> rows() {
+        if (readsAll) {
+            statement.hasHeardAllAfter(Math.max(removed.bookedMicros(), removed.untimedMicros()));
+        }
         return statement.rows();
+    }
+
+    private void readAll() {
+        readsAll = true;
+        list = allOrders;
     }
 
     private int shardOf(Order order) {

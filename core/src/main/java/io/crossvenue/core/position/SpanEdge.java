@@ -5,7 +5,9 @@ import io.crossvenue.core.order.Basis;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What a stake held just before a time, and what that had cost. It must hear all that has been booked with that date or a later one. */
@@ -16,13 +18,13 @@ final class SpanEdge {
     final long micros;
 
     private final VenueStake stake;
-    /** Shard 0 dates an adjustment, so its own shard may book it after trades with later dates. */
-    private final List<Entry> earlierAdjustments = new ArrayList<>();
+    private final List<Entry> earlier = new ArrayList<>();
+    /** The adjustments since whose places among the trades are not known. */
+    private final List<Entry> unplaced = new ArrayList<>();
 
     private long size;
+    private @Nullable Entry lastRecorded;
     private @Nullable Entry firstSince;
-    /** The first date since of an adjustment whose place among the trades is not known. */
-    private long unplacedMicros = Long.MAX_VALUE;
 
     /**
      * A posting, and its place among its shard's.
@@ -48,16 +50,23 @@ final class SpanEdge {
 
     void hear(Entry entry) {
         if (entry.atMicros < micros) {
-            if (entry.adjustment > 0) {
-                earlierAdjustments.add(entry);
-            }
+            hearEarlier(entry);
             return;
         }
         size -= entry.posting.size();
         if (entry.version == Entry.UNPLACED) {
-            unplacedMicros = Math.min(unplacedMicros, entry.atMicros);
+            unplaced.add(entry);
         } else if (firstSince == null || AS_BOOKED.compare(entry, firstSince) < 0) {
             firstSince = entry;
+        }
+    }
+
+    /** A day can have millions of fills, and of those that recorded a cost only the last is of use. */
+    private void hearEarlier(Entry entry) {
+        if (entry.adjustment > 0 || entry.heldBefore == null) {
+            earlier.add(entry);
+        } else if (lastRecorded == null || entry.version >= lastRecorded.version) {
+            lastRecorded = entry;
         }
     }
 
@@ -74,22 +83,49 @@ final class SpanEdge {
         return Sizes.valueMicros(stake.payoutBefore(micros).orElse(0), size);
     }
 
-    /** Empty if the next booking was an earlier release's, and did not record it. */
-    OptionalLong costMicros() {
-        Entry next = firstSince;
-        Basis recorded = next == null ? stake.cost().basis(0) : next.heldBefore;
+    /** False if the next booking was an earlier release's, and did not record it. */
+    boolean isCostRecorded() {
+        return held() == 0 || (nextRecord() != null && unplacedBeforeIt().isEmpty());
+    }
+
+    /** @param wholeAfterMicros it has heard all that was booked later than this */
+    OptionalLong costMicros(long wholeAfterMicros) {
         if (held() == 0) {
             return OptionalLong.of(0);
-        } else if (recorded == null || unplacedMicros < (next == null ? Long.MAX_VALUE : next.atMicros)) {
-            return OptionalLong.empty();
         }
-        Cost cost = Cost.of(recorded);
-        for (Entry late : earlierAdjustments.stream()
-                .filter(each -> next != null && AS_BOOKED.compare(each, next) > 0)
+        Optional<Cost> next = Optional.ofNullable(nextRecord()).map(Cost::of);
+        Optional<Cost> found = isCostRecorded()
+                ? next.map(this::withLateAdjustments)
+                : UnrecordedCost.after(
+                                Stream.concat(earlier.stream(), Stream.ofNullable(lastRecorded))
+                                        .filter(each -> each.atMicros > wholeAfterMicros)
+                                        .toList(),
+                                size)
+                        .or(() -> next.flatMap(cost -> UnrecordedCost.before(unplacedBeforeIt(), cost)));
+        return found.filter(cost -> cost.size() == size && cost.isKnown()).stream()
+                .mapToLong(Cost::basisMicros)
+                .findAny();
+    }
+
+    private @Nullable Basis nextRecord() {
+        return firstSince == null ? stake.cost().basis(0) : firstSince.heldBefore;
+    }
+
+    private List<Entry> unplacedBeforeIt() {
+        long recordMicros = firstSince == null ? Long.MAX_VALUE : firstSince.atMicros;
+        return unplaced.stream().filter(each -> each.atMicros < recordMicros).toList();
+    }
+
+    /** Shard 0 dates an adjustment, so its own shard may book it after trades with later dates. */
+    private Cost withLateAdjustments(Cost recorded) {
+        Entry next = firstSince;
+        Cost cost = recorded;
+        for (Entry late : earlier.stream()
+                .filter(each -> each.adjustment > 0 && next != null && AS_BOOKED.compare(each, next) > 0)
                 .sorted(AS_BOOKED)
                 .toList()) {
             cost = late.posting.applyTo(cost);
         }
-        return cost.size() == size && cost.isKnown() ? OptionalLong.of(cost.basisMicros()) : OptionalLong.empty();
+        return cost;
     }
 }

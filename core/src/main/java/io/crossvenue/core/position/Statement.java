@@ -26,6 +26,8 @@ public final class Statement {
     /** How many, by the id of each order that has any. */
     private final Map<String, Integer> correctionsHeard = new HashMap<>();
 
+    private long wholeAfterMicros;
+
     private record Place(String contract, String venue) {}
 
     public Statement(long fromMicros, long toMicros, List<Stakes> shards) {
@@ -33,6 +35,7 @@ public final class Statement {
         this.fromMicros = fromMicros;
         this.toMicros = toMicros;
         this.shards = shards;
+        wholeAfterMicros = fromMicros - 1;
         shards.forEach(shard -> shard.all()
                 .forEach(stake -> lines.put(
                         new Place(stake.contract(), stake.venue()), new StatementLine(fromMicros, toMicros, stake))));
@@ -53,11 +56,21 @@ public final class Statement {
         }
     }
 
+    /** Whether an earlier release left a cost unrecorded, which the trader's orders from before the span may show. */
+    public boolean needsOlderOrders() {
+        return !lines.values().stream().allMatch(StatementLine::areCostsRecorded);
+    }
+
+    /** It has also heard every order that traded later than this. */
+    public void hasHeardAllAfter(long micros) {
+        wholeAfterMicros = Math.min(wholeAfterMicros, micros);
+    }
+
     /** The {@link StatementLine#cells} of each contract and venue in which anything was held or booked. */
     public List<List<String>> rows() {
         return lines.entrySet().stream()
                 .filter(line -> line.getValue().isActive())
-                .map(line -> line.getValue().cells(isCosted(line.getKey())))
+                .map(line -> line.getValue().cells(isCosted(line.getKey()), wholeAfterMicros))
                 .toList();
     }
 

@@ -68,6 +68,10 @@ final class StatementLine {
         return closing.size() != 0;
     }
 
+    boolean areCostsRecorded() {
+        return stake.venue().isEmpty() || (opening.isCostRecorded() && closing.isCostRecorded());
+    }
+
     /** Whether any cell is other than 0. The cash, cost and profit are 0 if these are. */
     boolean isActive() {
         return LongStream.of(
@@ -88,9 +92,9 @@ final class StatementLine {
      *
      * @param costed whether the whole position's cost was known at the span's end
      */
-    List<String> cells(boolean costed) {
-        OptionalLong openingCost = opening.costMicros();
-        OptionalLong closingCost = closing.costMicros();
+    List<String> cells(boolean costed, long wholeAfterMicros) {
+        OptionalLong openingCost = opening.costMicros(wholeAfterMicros);
+        OptionalLong closingCost = closing.costMicros(wholeAfterMicros);
         long cashMicros = tradeCashMicros + payoutsMicros();
         return List.of(
                 stake.contract(),

@@ -56,6 +56,7 @@ final class Books {
 
     Ledger ledger = new Ledger(new OrderIds("X", 0), this::store);
     private long nowMicros;
+    private long removedMicros;
 
     Books() {
         this(LedgerRules.CURRENT);
@@ -220,6 +221,11 @@ final class Books {
         ledger = new Ledger(ledger.ids(), ledger.frozenState().get(), this::store);
     }
 
+    void removeOrders() {
+        orders.clear();
+        removedMicros = nowMicros;
+    }
+
     /** A time after all that has been done, and before all that follows. */
     long cut() {
         return nowMicros + SECOND / 2;
@@ -256,6 +262,12 @@ final class Books {
         orders.values().stream()
                 .filter(order -> order.updatedAtMicros() >= fromMicros)
                 .forEach(statement::add);
+        if (statement.needsOlderOrders()) {
+            orders.values().stream()
+                    .filter(order -> order.updatedAtMicros() < fromMicros)
+                    .forEach(statement::add);
+            statement.hasHeardAllAfter(removedMicros);
+        }
         return statement.rows().stream()
                 .map(cells -> String.join(",", cells.subList(1, cells.size())))
                 .toList();
