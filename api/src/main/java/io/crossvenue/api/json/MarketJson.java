@@ -47,6 +47,9 @@ public final class MarketJson {
             if (filled < terms.size() && !terms.options().postOnly()) {
                 out.word("reason", PassedOver.shortfall(quote.arrival().passedOver()));
             }
+            if (quote.restingPrice() != 0) {
+                out.price("restsAt", quote.restingPrice());
+            }
             out.money("total", total)
                     .list(
                             "children",

@@ -8,8 +8,9 @@ import java.util.List;
  * What an order would take at once.
  *
  * @param legs one for each venue, cheapest first
+ * @param restingPrice at which a post-only order would rest; 0 if it would not, and for any other order
  */
-public record Quote(List<Leg> legs, Arrival arrival, Saving saving, long paidForSpeedMicros) {
+public record Quote(List<Leg> legs, Arrival arrival, Saving saving, long paidForSpeedMicros, int restingPrice) {
     /**
      * One child. Its fees assume one fill at each level.
      *

@@ -116,6 +116,19 @@ class TrueWordsTest extends ConsoleFixture {
     }
 
     @Test
+    void aPostOnlyPreviewGivesThePriceAtWhichItWouldRest() {
+        offer("alder", "C6", "0.30 10", "0.40 10");
+        openContract(0, CLUSTER.key(3), "C6");
+        browser.click("#ticket [value=gtc]");
+        browser.click("#ticket-options summary");
+        browser.click("#ticket-post input");
+        browser.click("#ticket-venues [value=alder]");
+        browser.press(ESCAPE, "b100", TAB, "0.60");
+
+        browser.sees("#preview-body", "It would rest on a venue, at 0.3900");
+    }
+
+    @Test
     void aBustOutlastsManyNewPricesAndTheAlertsSayThatTheyAreCut() {
         offer("birch", "C7", "", "0.40 2000");
         withFaults("birch", Map.of("bust", 1), () -> {

@@ -43,11 +43,15 @@ public final class MarketSurvey {
                 .map(level -> new Saving.Part(level.size(), level.priced(terms).surplusMicros()))
                 .toList();
         Arrival arrival = arrival(plan);
+        RestingPlacement.Place place = terms.options().postOnly()
+                ? new RestingPlacement(liquidity).place(contract, terms, terms.size(), liquidity::ready)
+                : null;
         return new Quote(
                 legs.stream().map(leg -> leg.priced(terms)).toList(),
                 arrival,
                 Saving.of(parts, arrival, terms),
-                plan.paidForSpeedMicros());
+                plan.paidForSpeedMicros(),
+                place == null ? 0 : place.price());
     }
 
     /** Why an immediate order gets no more, when its choice among the usable books has no offer. */

@@ -54,20 +54,25 @@ public final class RestingPlacement {
      * size with its fraction of a contract, the whole contracts rest and the fraction waits.
      */
     public @Nullable Place place(Order order, long size, Predicate<Book> usable) {
+        return place(order.key().contract(), order.terms(), size, usable);
+    }
+
+    @Nullable
+    Place place(String contract, Terms terms, long size, Predicate<Book> usable) {
         Place best = null;
         long bestLead = Long.MIN_VALUE;
-        for (Book book : liquidity.books(order)) {
+        for (Book book : liquidity.books(contract, terms)) {
             int price = usable.test(book) && size >= liquidity.rules(book).minRestingSize()
-                    ? boldestPrice(order, book, size)
+                    ? boldestPrice(terms, book, size)
                     : 0;
-            long lead = price == 0 ? Long.MIN_VALUE : leadMicros(order.terms(), book, price);
+            long lead = price == 0 ? Long.MIN_VALUE : leadMicros(terms, book, price);
             if (lead > bestLead) {
                 best = new Place(book, price, size);
                 bestLead = lead;
             }
         }
         return best == null && size > Sizes.ONE && !Sizes.isWhole(size)
-                ? place(order, Sizes.roundDown(size, Sizes.ONE), usable)
+                ? place(contract, terms, Sizes.roundDown(size, Sizes.ONE), usable)
                 : best;
     }
 
@@ -141,7 +146,7 @@ public final class RestingPlacement {
         if (!worthAMove(terms.side(), now, liquidity.boldestPrice(terms, book, uncrossed, true, size), atLimit)) {
             return Price.BEHIND_DESK;
         }
-        return worthAMove(terms.side(), now, boldestPrice(order, book, size), atLimit)
+        return worthAMove(terms.side(), now, boldestPrice(terms, book, size), atLimit)
                         && usable.test(book)
                         && child.atRisk() + order.free()
                                 >= liquidity.rules(book).minRestingSize()
@@ -176,8 +181,7 @@ public final class RestingPlacement {
         return price != 0 && (price == atLimit || side.cost(price) - nowCost >= CENT);
     }
 
-    private int boldestPrice(Order order, Book book, long size) {
-        Terms terms = order.terms();
+    private int boldestPrice(Terms terms, Book book, long size) {
         Side side = terms.yesSide();
         OwnBook own = liquidity.own(book);
         long reach = Math.min(side.cost(own.contract().uncrossedReach(side)), side.cost(own.reachClearOfTakers(side)));
