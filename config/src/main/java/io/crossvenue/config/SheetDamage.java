@@ -19,9 +19,11 @@ final class SheetDamage {
     private static final int DIGITS_SHOWN = 9;
 
     private static final Pattern ROUNDED = Pattern.compile("\\d([.,]\\d+)?[Ee]\\+\\d+|[1-9]\\d{14}0{5,}");
-    private static final Pattern SAVED_DATE = Pattern.compile(
-            "\\d\\d?-[A-Z][a-z]{2}(-\\d\\d)?|[A-Z][a-z]{2}-\\d\\d|\\d\\d?([/.])\\d\\d?\\2(\\d\\d){1,2}|\\d{4}-\\d\\d-\\d\\d");
     private static final List<String> MONTHS = List.of("jan feb mar apr may jun jul aug sep oct nov dec".split(" "));
+
+    private static final String DATE_PART = "(\\d{1,4}|(" + String.join("|", MONTHS) + ")[a-z]*)";
+    private static final Pattern SAVED_DATE =
+            Pattern.compile("(?i)" + DATE_PART + "([-/. ]+" + DATE_PART + "){1,2}\\.?");
 
     private SheetDamage() {}
 
@@ -87,6 +89,7 @@ final class SheetDamage {
                         .replaceAll("(?<!\\d)0(?=\\d)", "")
                         .replaceAll("(?<=[a-z]{3})[a-z]+", "")
                         .split("[-/. ]|(?<=[a-z])(?=\\d)|(?<=\\d)(?=[a-z])", -1))
+                .filter(part -> !part.isEmpty())
                 .map(part -> MONTHS.contains(part) ? Integer.toString(1 + MONTHS.indexOf(part)) : part)
                 .sorted()
                 .toList();

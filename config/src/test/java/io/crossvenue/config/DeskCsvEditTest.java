@@ -169,6 +169,12 @@ class DeskCsvEditTest {
             2031-05-31         | 31.05.31
             31MAY2031          | 31-May-31
             5/31/31            | 2031-05-31
+            2031-12-01         | 01-12-2031
+            2031-12-02         | 2031/12/2
+            NOV-2031           | Nov 31
+            SEP-2031           | Sept-31
+            JUN-26             | 26. Jun
+            APR-2031           | apr-31
             """)
     void aSymbolThatASpreadsheetChangedIsRefusedUnlessItIsWrittenAsText(String symbol, String saved) {
         assertThatThrownBy(() -> symbolAfter(symbol, saved))

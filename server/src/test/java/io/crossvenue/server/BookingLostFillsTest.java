@@ -191,6 +191,16 @@ class BookingLostFillsTest {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"2030-01-30T23:00:00Z", "2030-01-30T10:05:00Z"})
+    void norAreTheyFromARecordThatMayBeInLocalTime(String repairedAt) throws IOException {
+        router.export = HEADINGS;
+        adjust("restore-1", 5).put("at", repairedAt);
+
+        assertThat(book("alder", LOST).out()).contains("adjustment restore-1 may stand for it");
+        assertThat(booked()).hasSize(1);
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"first~undo", "other-half"})
     void anUndoneAdjustmentOrATransferIsNoRepair(String second) throws IOException {
         adjust("first", 2);

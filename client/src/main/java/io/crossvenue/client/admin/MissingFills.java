@@ -12,10 +12,13 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -25,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 final class MissingFills implements Reconciliation.Mismatches {
     /** So many of a record's children from outside the span are looked up, to see whether it is its venue's. */
     private static final int SAMPLES_MAX = 20;
+
+    private static final long ZONE_AHEAD_MICROS_MAX = TimeUnit.HOURS.toMicros(14);
 
     private final ApiClient api;
     private final ListedContracts contracts;
@@ -37,6 +42,9 @@ final class MissingFills implements Reconciliation.Mismatches {
     private final List<Left> left = new ArrayList<>();
     private final Map<String, List<RecordedFill>> samples = new HashMap<>();
     private final Map<String, String> distrusted = new TreeMap<>();
+    /** The venues whose records give some fill the time that the desk has for it. */
+    private final Set<String> inUtc = new HashSet<>();
+
     private int booked;
 
     /** A fill that is left to the operator, and the id under which an adjustment would count as its booking. */
@@ -73,6 +81,17 @@ final class MissingFills implements Reconciliation.Mismatches {
             consider(pair, inSpan, ofChild);
         }
         return false;
+    }
+
+    @Override
+    public void agreed(FillPair pair) {
+        if (pair.any().venuesTime()) {
+            inUtc.add(pair.any().venue());
+        }
+    }
+
+    private long earliestMicros(RecordedFill fill, long nowMicros) {
+        return Math.min(fill.atMicros(), nowMicros) - (inUtc.contains(fill.venue()) ? 0 : ZONE_AHEAD_MICROS_MAX);
     }
 
     private void consider(FillPair pair, boolean inSpan, List<RecordedFill> ofChild) {
@@ -181,7 +200,8 @@ final class MissingFills implements Reconciliation.Mismatches {
                         .formatted(fill.venue(), pair.venuesTrade(), Sizes.text(filled));
     }
 
-    private void leaveThoseCounted(PositionGaps gaps) {
+    private void leaveThoseCounted(PositionGaps gaps) throws IOException, InterruptedException {
+        long nowMicros = 1_000 * api.now().toEpochMilli();
         Function<FillPair, Object> groupOf = pair -> gaps.groupOf(wanted(pair));
         Map<Object, String> obstacles = new HashMap<>();
         missing.stream()
@@ -190,7 +210,7 @@ final class MissingFills implements Reconciliation.Mismatches {
                         group,
                         gaps.obstacle(
                                 pairs.stream().map(this::wanted).toList(),
-                                pairs.get(0).any().atMicros())));
+                                earliestMicros(pairs.get(0).any(), nowMicros))));
         missing.removeIf(pair -> leave(pair.any(), obstacles.getOrDefault(groupOf.apply(pair), "")));
     }
 

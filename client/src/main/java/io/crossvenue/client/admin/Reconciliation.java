@@ -26,7 +26,7 @@ final class Reconciliation implements AutoCloseable {
     private final List<Path> files = new ArrayList<>();
     private final List<SequenceWriter> piles = new ArrayList<>();
 
-    /** Hears each pair that does not agree. */
+    /** Hears each pair, and may settle those that do not agree. */
     interface Mismatches {
         /**
          * Returns whether an adjustment has settled it.
@@ -34,6 +34,8 @@ final class Reconciliation implements AutoCloseable {
          * @param ofChild every line with its child's id, of either side and any venue
          */
         boolean settle(FillPair pair, boolean inSpan, List<RecordedFill> ofChild);
+
+        void agreed(FillPair pair);
     }
 
     /** A fill or correction that the two sides do not agree on. A side that lacks it has no terms. */
@@ -85,7 +87,10 @@ final class Reconciliation implements AutoCloseable {
                     if (counts && !settled && ++differing <= LISTED_MAX) {
                         listed.add(pair.difference());
                     }
-                } else if (inSpan.test(pair.atDesk().get(0).atMicros())) {
+                    continue;
+                }
+                mismatches.agreed(pair);
+                if (inSpan.test(pair.atDesk().get(0).atMicros())) {
                     agreed++;
                     withoutSide += pair.venuesTrade().isEmpty() ? 1 : 0;
                 }
