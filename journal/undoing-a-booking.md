@@ -15,7 +15,7 @@
 
 **What is unknown.** An older trade comes out exactly if nothing had been closed before the list begins. Otherwise the cost at the list's start may be anything. The position carries that doubt through its trades: each close shrinks it, and reaching zero ends it. Until it is below a millionth of a dollar, the cost and the profits are not given.
 
-**Older data.** A trade that 0.5.0 booked is corrected by the old guess, which is also how its logs replay.
+**Older data.** A trade that 0.5.0 booked counts as one from before the list. We first kept the old guess for it, and a model-run tester got a profit of $600 for none. That release's logs still replay by the guess.
 
 **Cost.** With `PositionsBenchmark 100`, which has 500,000 positions of three trades, the first list grew the heap from 62 to 79 MB and a snapshot from 32 to 48 MB. Each further trade adds about 5 bytes, so a shard's pages take about 5 MB at most.
 In a ledger with one position of 10,000 random trades, a bust of one of the oldest took 0.4 to 0.5 ms, and of one of the newest 0.08 ms. That is one run of 500 each, on a shared machine. The time of an order was not measured.

@@ -8,6 +8,6 @@
 
 **Fix.** Each fill, correction and adjustment [records what was held before it](../undoing-a-booking.md), on its venue and overall. A correction books the later trades again. If its trade is too old for that, the cost is unknown rather than guessed.
 
-**Cost.** Fills and positions are larger. A trade that 0.5.0 booked has no record, and is still corrected by the guess.
+**Cost.** Fills and positions are larger. A trade that 0.5.0 booked has no record, so its correction can leave the cost unknown.
 
 **Test.** `BooksTest` and `RandomBooksTest`.

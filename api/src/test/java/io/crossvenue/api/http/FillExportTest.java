@@ -299,6 +299,16 @@ class FillExportTest {
         assertThat(server.get("/v1/fills", ALICE).body()).isEqualTo(FillRows.HEADER);
     }
 
+    @Test
+    void soIsTheDesksBeforeAnyRowIsSent() {
+        server.front.onPage = from -> CompletableFuture.completedFuture(
+                new Front.Page(List.of(), null, new RemovedTrades(9_000_000, 5_000_000, 0)));
+
+        assertThat(server.get("/v1/admin/fills?from=1970-01-01T00:00:05Z", ScriptedFront.OPERATOR)
+                        .body())
+                .contains("400", "begin after 1970-01-01T00:00:05Z");
+    }
+
     private List<CSVRecord> rows(String path, String key) throws IOException {
         return CSVParser.parse(
                         server.get(path, key).body(),

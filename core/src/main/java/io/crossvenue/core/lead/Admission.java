@@ -56,6 +56,7 @@ final class Admission {
                 .dismissed()
                 .requireNone(key); // Its copies do not queue, so they must cost no plan.
         List<Book> books = booksOf(key.contract(), terms);
+        proposals.ledger().positions().relistings.requireNone(key.contract(), proposals.atMicros());
         rate(key, by);
         if (proposals.ledger().orders().openCount() >= OPEN_ORDERS_MAX) {
             throw new Refusal(RefusalCode.NO_CAPACITY, "this shard already has " + OPEN_ORDERS_MAX + " open orders");

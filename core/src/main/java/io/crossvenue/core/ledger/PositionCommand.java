@@ -10,6 +10,17 @@ import java.util.List;
 
 /** The commands that start a shard's positions, and an operator's close of one. */
 public sealed interface PositionCommand extends Command {
+    /** These contracts take no orders until their listings change, or this much time has passed. */
+    record AwaitRelisting(List<String> contracts, long forMicros) implements PositionCommand {
+        @Override
+        public boolean applyTo(Ledger ledger, long atMicros) {
+            if (!contracts.isEmpty()) {
+                ledger.positions().relistings.add(contracts, atMicros, atMicros + forMicros);
+            }
+            return !contracts.isEmpty();
+        }
+    }
+
     /** From here on the ledger keeps positions. Earlier entries replay without them. */
     record BeginPositions(int shards) implements PositionCommand {
         @Override

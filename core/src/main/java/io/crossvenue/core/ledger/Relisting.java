@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +54,30 @@ public final class Relisting {
         return false;
     }
 
+    /** Whether the contract would have another listing in place of one that it has. */
+    public static boolean swapsListing(Desk desk, Contract next) {
+        Contract old = desk.contract(next.name());
+        return old != null && desk.venues().stream().anyMatch(venue -> isSwapped(old.on(venue.name()), next));
+    }
+
+    private static boolean isSwapped(@Nullable Listing was, Contract next) {
+        Listing now = was == null ? null : next.on(was.venue());
+        return now != null && !now.equals(was);
+    }
+
+    /** Its fills would count as those of the new listing. */
+    private static void checkUnsettled(Child child, @Nullable Contract old, @Nullable Contract next) {
+        if (old != null
+                && next != null
+                && isSwapped(child.intent().listing(), next)
+                && !Objects.equals(old.on(child.venue()), next.on(child.venue()))) {
+            throw new Refusal(
+                    Refusal.Kind.CONFLICT,
+                    "child " + child.id() + " of " + next.name() + " may yet fill on " + child.venue()
+                            + ", so its listing there cannot be replaced; repeat this once that venue has answered for it");
+        }
+    }
+
     /**
      * Refuses contracts that would move a working order of this shard, or take a symbol on which another contract's
      * child may still be live. The two contracts would count each other's children as free size, and trade with them.
@@ -61,7 +86,9 @@ public final class Relisting {
         Desk desk = ledger.desk();
         Set<String> replaced = new HashSet<>();
         Map<List<String>, String> owners = new HashMap<>();
+        Map<String, Contract> byName = new HashMap<>();
         for (Contract contract : proposed) {
+            byName.put(contract.name(), contract);
             if (replaces(desk, desk.contract(contract.name()), contract)) {
                 replaced.add(contract.name());
             }
@@ -84,10 +111,17 @@ public final class Relisting {
             order.children().stream()
                     .filter(child -> !child.state().ended())
                     .forEach(child -> checkLive(child, contract, owners));
+            order.unsettledChildren()
+                    .forEach(child -> checkUnsettled(child, desk.contract(contract), byName.get(contract)));
         });
         ledger.followUps().strays().values().stream()
                 .filter(Stray::mayRest)
                 .forEach(stray -> checkLive(stray.child(), stray.contract(), owners));
+        ledger.followUps()
+                .strays()
+                .values()
+                .forEach(stray ->
+                        checkUnsettled(stray.child(), desk.contract(stray.contract()), byName.get(stray.contract())));
     }
 
     private static void checkLive(Child child, String contract, Map<List<String>, String> owners) {

@@ -37,10 +37,24 @@ public record Cost(long size, long basisMicros, long boughtMicros, long soldMicr
         return running.cost();
     }
 
-    /** For a trade that is no longer listed. The result is sure only if nothing has ever been closed. */
+    /** For a trade that is not listed. A new price or a bust leaves the cost known only if nothing has ever been closed. */
     Cost correctedUnlisted(Booking was, Booking now) {
         Cost guess = correctedWithoutRecord(was, now);
-        return boughtMicros == 0 && soldMicros == 0 ? guess : guess.unknown();
+        boolean onlyAdds = was.price() == now.price() && Math.abs(now.size()) >= Math.abs(was.size());
+        return onlyAdds || !hasClosed() ? guess : guess.unknown();
+    }
+
+    boolean mayCount(Booking trade) {
+        return hasClosed() || (!closes(trade.size()) && Math.abs(size) >= Math.abs(trade.size()));
+    }
+
+    private boolean hasClosed() {
+        return boughtMicros != 0 || soldMicros != 0;
+    }
+
+    /** As releases up to 0.5.0 kept it. */
+    Cost withoutRecords() {
+        return new Cost(size, basisMicros, boughtMicros, soldMicros, 0);
     }
 
     Cost unknown() {

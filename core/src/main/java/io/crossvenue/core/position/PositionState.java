@@ -25,11 +25,13 @@ public record PositionState(
         Marks marks,
         List<BookedAdjustment> adjustments,
         List<RemovedSymbols.Row> removedSymbols,
-        List<OlderTrades.Row> olderTrades) {
+        List<OlderTrades.Row> olderTrades,
+        List<PendingRelistings.Row> relistings) {
     public static final PositionState NONE =
-            new PositionState(null, List.of(), 0, List.of(), Marks.NONE, List.of(), List.of(), List.of());
+            new PositionState(null, List.of(), 0, List.of(), Marks.NONE, List.of(), List.of(), List.of(), List.of());
 
     public PositionState {
+        relistings = Objects.requireNonNullElse(relistings, List.of());
         olderTrades = Objects.requireNonNullElse(olderTrades, List.of());
         removedSymbols = Objects.requireNonNullElse(removedSymbols, List.of());
         marks = Objects.requireNonNullElse(marks, Marks.NONE);
@@ -97,6 +99,14 @@ public record PositionState(
         new TreeMap<>(view.traders)
                 .forEach((trader, own) -> all.add(new OfTrader(trader, own.contracts(), own.rows(), own.retired())));
         return new PositionState(
-                start, venues, hash, all, marks, List.copyOf(view.adjustments.values()), removedSymbols, older);
+                start,
+                venues,
+                hash,
+                all,
+                marks,
+                List.copyOf(view.adjustments.values()),
+                removedSymbols,
+                older,
+                relistings);
     }
 }

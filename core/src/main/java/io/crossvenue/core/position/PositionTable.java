@@ -101,9 +101,12 @@ final class PositionTable {
     }
 
     PositionState smallParts(
-            PositionState.@Nullable Start start, PositionState.Marks marks, List<RemovedSymbols.Row> removedSymbols) {
+            PositionState.@Nullable Start start,
+            PositionState.Marks marks,
+            List<RemovedSymbols.Row> removedSymbols,
+            List<PendingRelistings.Row> relistings) {
         return new PositionState(
-                start, List.copyOf(venues), hash, List.of(), marks, List.of(), removedSymbols, List.of());
+                start, List.copyOf(venues), hash, List.of(), marks, List.of(), removedSymbols, List.of(), relistings);
     }
 
     /** Of one trader, or of all if the name is empty. */

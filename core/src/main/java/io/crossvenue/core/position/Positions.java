@@ -33,6 +33,8 @@ public final class Positions {
     /** A leader's time is taken to be behind its forerunner's by no more than this. A later booking was dated by wrong clocks. */
     private static final long STEP_BACK_MICROS_MAX = 10_000_000;
 
+    public final PendingRelistings relistings;
+
     private final PositionTable table;
     private PositionState.@Nullable Start start;
     private SortedRows<BookedAdjustment> adjustments;
@@ -64,6 +66,7 @@ public final class Positions {
         this.adjustments = adjustments;
         start = state.start();
         removedSymbols = new RemovedSymbols(state.removedSymbols());
+        relistings = new PendingRelistings(state.relistings());
         recordsSinceMicros = state.marks().recordsSinceMicros();
         tradedMicros = state.marks().tradedMicros();
         tradedVersion = state.marks().tradedVersion();
@@ -73,7 +76,7 @@ public final class Positions {
 
     /** The state without its rows. */
     public PositionState smallParts() {
-        return table.smallParts(start, marks(), removedSymbols.all());
+        return table.smallParts(start, marks(), removedSymbols.all(), relistings.all());
     }
 
     /** The whole state as it is now. Any thread may ask for it later. */
@@ -292,6 +295,7 @@ public final class Positions {
         next.adjustments().notIn(before.adjustments()).forEach(added -> adjust(added, 1, next));
         retired.forEach(contract -> retireIfGone(contract, next));
         if (table.keepsRecords()) {
+            relistings.deskChanged(before, next);
             removedSymbols.deskChanged(
                     before, next, contract -> !in(contract).traders().isEmpty());
         }

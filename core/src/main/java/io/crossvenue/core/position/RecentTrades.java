@@ -27,39 +27,53 @@ record RecentTrades(List<TradePage> older, TradePage newest) {
         return newest.next();
     }
 
-    /** Books the posting of this part, and brings the costs up to date. */
-    RecentTrades after(Posting posting, int part, List<Cost> costs) {
-        RecentTrades listed = posting.was() == null ? this : corrected(posting, part, costs);
+    /**
+     * Books the posting of this part, and brings the costs up to date.
+     *
+     * @param everCarried a trade with no record may then stand in the list, as the adjustment that gave it a venue
+     */
+    RecentTrades after(Posting posting, int part, List<Cost> costs, boolean everCarried) {
+        Booking was = posting.was();
+        if (was == null) {
+            return plus(part, posting.size(), posting.now().price(), costs);
+        }
+        boolean placed = posting.lots().stream().allMatch(lot -> lot.overall() != null)
+                || (!everCarried && mayPrecede(part, was));
+        RecentTrades listed = placed ? corrected(posting, part, costs) : null;
         if (listed == null) {
-            TradePage.change(
-                    costs,
-                    part,
-                    cost -> cost.correctedWithoutRecord(Objects.requireNonNull(posting.was()), posting.now()));
+            TradePage.change(costs, part, cost -> cost.correctedUnlisted(was, posting.now()));
             return new RecentTrades(List.of(), TradePage.emptyAt(next() + 1)); // A late fill has taken a number.
         }
         return posting.grows() ? listed.plus(part, posting.size(), posting.now().price(), costs) : listed;
     }
 
-    /** Null for a lot with no record, and for one that a restore has booked again under another number. */
+    /** Whether the cost from before the list can have counted this trade. */
+    private boolean mayPrecede(int part, Booking trade) {
+        List<Cost> start = (older.isEmpty() ? newest : older.get(0)).before();
+        return 1 + part < start.size() && start.get(1 + part).mayCount(trade);
+    }
+
+    /** Null for a lot that a restore has booked again under another number. */
     private @Nullable RecentTrades corrected(Posting posting, int part, List<Cost> costs) {
         List<TradePage> pages = new ArrayList<>(older);
         pages.add(newest.count() == 0 ? newest.startingFrom(costs) : newest);
         int changed = pages.size() - 1;
         for (Posting piece : posting.byLot()) {
             Basis before = piece.lots().get(0).overall();
+            long number = before == null ? -1 : before.trades();
             Booking was = Objects.requireNonNull(piece.was());
             if (was.equals(piece.now())) {
                 continue;
-            } else if (before == null || before.trades() >= next()) {
+            } else if (number >= next()) {
                 return null;
             }
             int place = 0;
-            while (pages.get(place).next() <= before.trades()) {
+            while (pages.get(place).next() <= number) {
                 place++;
             }
-            TradePage page = before.trades() < pages.get(place).first()
+            TradePage page = number < pages.get(place).first()
                     ? correctedBefore(pages.get(place), part, was, piece.now())
-                    : pages.get(place).replacing(before.trades(), part, was.size(), piece.now());
+                    : pages.get(place).replacing(number, part, was.size(), piece.now());
             if (page == null) {
                 return null;
             }

@@ -152,9 +152,10 @@ public record TraderPosition(
     /** As releases up to 0.5.0 kept it. */
     TraderPosition withoutRecords() {
         return new TraderPosition(
-                cost,
+                cost.withoutRecords(),
                 parts.stream()
-                        .map(part -> new Part(part.venue, part.cost, part.cashMicros, part.feesMicros, 0))
+                        .map(part ->
+                                new Part(part.venue, part.cost.withoutRecords(), part.cashMicros, part.feesMicros, 0))
                         .toList(),
                 carried,
                 ordered);
@@ -182,7 +183,7 @@ public record TraderPosition(
         List<Cost> costs = new ArrayList<>(1 + next.size());
         costs.add(cost);
         next.forEach(part -> costs.add(part.cost));
-        RecentTrades booked = recent.after(posting, place, costs);
+        RecentTrades booked = recent.after(posting, place, costs, !carriedOn.isEmpty());
         for (int i = 0; i < next.size(); i++) {
             Part old = next.get(i);
             next.set(

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class RelistingTest {
@@ -84,6 +85,27 @@ class RelistingTest {
         assertThatThrownBy(() -> check(contract("D", ON_A))).hasMessageContaining("D cannot take the symbol C.A on A");
         shard.a.reports(ChildState.CANCELLED, 0);
         check(contract("D", ON_A));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"OTHER, YES, false", "C.A, NO, false", "OTHER, YES, true", "C.A, NO, true"})
+    void aVenueGetsNoOtherListingWhileAChildMayYetFillThere(String symbol, Outcome outcome, boolean settledByHand) {
+        Contract changed = contract("C", new Listing("A", symbol, outcome), ON_B);
+        shard.a.drop();
+        shard.cancel(order);
+        shard.waitMillis(2_500);
+        if (settledByHand) {
+            shard.settle(order, false);
+        }
+        assertThatThrownBy(() -> check(changed)).hasMessageContaining("may yet fill");
+
+        save(new DeskChange.PutContracts(List.of(contract("C", ON_B))));
+        assertThatThrownBy(() -> check(changed)).hasMessageContaining("may yet fill");
+        check(contract("C", ON_A, ON_B));
+
+        shard.a.logOn();
+        shard.a.answers(ChildState.CANCELLED, 0);
+        check(changed);
     }
 
     @Test

@@ -13,9 +13,8 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 class BooksTest {
     private Books books = new Books();
@@ -311,6 +310,35 @@ class BooksTest {
     }
 
     @Test
+    void theBustOfAnEarlierReleasesSaleLeavesTheCostUnknown() {
+        books = new Books(LedgerRules.FROM_0_5);
+        books.fill("alder", 1_000, 2_000);
+        Order sold = books.fill("alder", -1_000, 2_100);
+        books.upgrade(LedgerRules.CURRENT);
+        books.fill("alder", 10, 8_000);
+        books.bust(sold, 0, 1_000);
+
+        assertThat(books.figures())
+                .extracting(Valuation::size, Valuation::uncosted)
+                .containsExactly(1_010_00L, 1);
+    }
+
+    @Test
+    void theUndoOfAnEarlierReleasesPurchaseKeepsLaterTradesCorrectable() {
+        books = new Books(LedgerRules.FROM_0_5);
+        books.fill("alder", 100, 2_000);
+        Adjustment old = books.adjust("alder", 100, 9_000, 0);
+        books.upgrade(LedgerRules.CURRENT);
+        books.fill("alder", -50, 3_000);
+        Adjustment newest = books.adjust("alder", 50, 8_000, 0);
+        books.undo(old);
+        assertThat(books.figures().averageMicros()).hasValue(500_000);
+
+        books.undo(newest);
+        assertThat(books.figures().averageMicros()).hasValue(200_000);
+    }
+
+    @Test
     void aShardWithTooManyTradesDropsTheOldestOfItsBusiestPositions() {
         OlderTrades older = new OlderTrades(List.of());
         List<TradePage> pages = IntStream.range(0, 10)
@@ -380,16 +408,32 @@ class BooksTest {
         assertThat(books.takes("NEXT", "alder")).isFalse();
     }
 
-    @Test
-    @ExpectedToFail(value = "0.5.0 recorded no cost for an adjustment", withExceptions = MultipleFailuresError.class)
-    void aDayBeforeAnEarlierReleasesAdjustmentHasItsCost() {
+    @ParameterizedTest
+    @ValueSource(ints = {10, -50, -100, -150})
+    void aDayBeforeAnEarlierReleasesAdjustmentHasItsCost(int adjusted) {
         books = new Books(LedgerRules.FROM_0_5);
         books.fill("alder", 100, 4_000);
         long to = books.cut();
-        books.adjust("alder", -50, 6_000, 0);
+        books.adjust("alder", adjusted, 6_000, 0);
         books.upgrade(LedgerRules.CURRENT);
 
-        assertSoftly(softly -> softly.assertThat(books.statement(0, to).get(0)).endsWith(",40.00,0.00"));
+        assertThat(books.statement(0, to).get(0)).endsWith(",40.00,0.00");
+        assertThat(books.statement(to - 1, to).get(0)).endsWith(",40.00,0.00");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"10, '50.00,0.00'", "-50, '50.00,0.00'", "-100, ','"})
+    void withoutItsOrdersThatCostIsWorkedBackOrLeftEmpty(int adjusted, String costAndProfit) {
+        books = new Books(LedgerRules.FROM_0_5);
+        books.adjust("alder", 100, 2_000, 0);
+        books.fill("alder", 100, 8_000);
+        books.fill("alder", -100, 8_000);
+        books.removeOrders();
+        long to = books.cut();
+        books.adjust("alder", adjusted, 6_000, 0);
+        books.upgrade(LedgerRules.CURRENT);
+
+        assertThat(books.statement(to - 1, to).get(0)).endsWith(",100," + costAndProfit);
     }
 
     @Test

@@ -107,9 +107,10 @@ class TraderPositionTest {
         return corrected(position, fill, fill.busted());
     }
 
-    /** As for a fill of an earlier release, which has no record of what was held. */
+    /** As an earlier release's log replays, with no record of what was held. */
     private static TraderPosition corrected(TraderPosition position, Booking was, Booking now) {
-        return position.after(new Posting(was, now, List.of(new Posting.Lot(was.size(), null, null))));
+        return position.after(new Posting(was, now, List.of(new Posting.Lot(was.size(), null, null))))
+                .withoutRecords();
     }
 
     private static Valuation figures(TraderPosition position) {

@@ -70,7 +70,6 @@ class ContractLifeTest {
     @CsvSource({"false", "true"})
     void aListingIsNotTurnedUnderAPositionOrAFillThatMayBeBusted(boolean resolved) {
         List<Contract> turned = List.of(new Contract("C0", "", List.of(new Listing("alder", "C0", Outcome.NO))));
-        routers.ask(front -> front.checkListings(turned));
         routers.trade("bought", 250);
         if (resolved) {
             routers.runFor(RETENTION_MILLIS / 2);

@@ -39,6 +39,30 @@ class RelistingRaceTest {
     }
 
     @Test
+    void noOrderEntersBetweenTheCheckAndTheChangeWhoeverLeads() {
+        routers.ask(front -> front.checkListings(CHANGED));
+        routers.leader().host.kill();
+        routers.awaitReady();
+
+        assertThat(routers.refused(routers.send(front -> front.submit(Routers.key("early"), Routers.buy(10))))
+                        .detail())
+                .contains("symbols of C0 are being changed");
+
+        routers.ask(front -> front.change("operator", new DeskChange.PutContracts(CHANGED)));
+        assertThat(routers.ask(front -> front.submit(Routers.key("early"), SELL))
+                        .changed())
+                .isTrue();
+    }
+
+    @Test
+    void ordersEnterAgainOnceTheChangeCanNoLongerBeSaved() {
+        routers.ask(front -> front.checkListings(CHANGED));
+        routers.runFor(36_000);
+
+        assertThat(routers.trade("later", 10).filled()).isEqualTo(10_00);
+    }
+
+    @Test
     void anOrderThatArrivesAroundTheChangeTradesOnlyInTheMarketThatItWasEnteredFor() {
         List<CompletableFuture<Front.Accepted>> submits = new ArrayList<>();
         List<CompletableFuture<Desk>> changes = new ArrayList<>();

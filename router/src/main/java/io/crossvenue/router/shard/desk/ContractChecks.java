@@ -8,6 +8,7 @@ import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.ledger.ContractUse;
 import io.crossvenue.core.ledger.Ledger;
+import io.crossvenue.core.ledger.PositionCommand;
 import io.crossvenue.core.ledger.Relisting;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.market.Market;
@@ -15,6 +16,7 @@ import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Listing;
 import io.crossvenue.core.position.SymbolUse;
 import io.crossvenue.router.call.Caller;
+import io.crossvenue.router.call.Timing;
 import io.crossvenue.router.shard.desk.FilledSymbols.Place;
 import io.crossvenue.router.shard.leader.ArchiveLookup;
 import io.crossvenue.router.shard.leader.LeaderTerm;
@@ -36,9 +38,12 @@ public final class ContractChecks {
             ", which would count against the market that takes this name. List that market under"
                     + " a name of its own, or first take the positions out with 'admin adjust', and wait until the last fill is retentionDays old";
     private static final String TURNED =
-            ", which would count as its opposite. Remove that listing now, and take the positions there"
-                    + " out with 'admin adjust'. Once its last fill is retentionDays old, or at once under another contract's name, list it"
-                    + " rightly and book what is really held";
+            ", which would count as its opposite. Take the positions there out with 'admin adjust', and remove that"
+                    + " listing, or retire the contract if it has no other. Once its last fill is retentionDays old, or at once under another"
+                    + " contract's name, list it rightly and book what is really held";
+
+    /** By then an edit is too old to be saved, and one that was has had time to arrive. */
+    private static final long EDIT_MICROS_MAX = Timing.DECIDED_AGE_MAX_MICROS + 5_000_000;
 
     private final LeaderTerm term;
     private final Market market;
@@ -80,6 +85,12 @@ public final class ContractChecks {
         ContractRules.check(ahead().desk(), new DeskChange.PutContracts(proposed));
         Relisting.check(ahead(), proposed);
         proposed.forEach(next -> useIfRelisted(next).ifPresent(use -> checkHeld(next, use, lastFilled)));
+        term.leader.propose(new PositionCommand.AwaitRelisting(
+                proposed.stream()
+                        .filter(next -> market.keeps(next.name()) && Relisting.swapsListing(ahead().desk(), next))
+                        .map(Contract::name)
+                        .toList(),
+                EDIT_MICROS_MAX));
     }
 
     /** The same for taking a contract out of the desk. */
