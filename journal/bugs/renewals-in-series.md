@@ -6,7 +6,7 @@
 
 **Cause.** Both tried the routers one after another, for a third of the lease each.
 
-**Fix.** If the usual router has not renewed within about an eighth of the lease, all the others are asked at once. Python also begins a lease that only some shards have saved.
+**Fix.** If the usual router has not renewed within about an eighth of the lease, all the others are asked at once. Python also begins a lease that only some shards have saved, and then renews it each second until all have. A second tester showed that the others refused its orders for long without that.
 
 **Cost.** While a shard is down or the usual router is slow, each renewal goes to every router.
 

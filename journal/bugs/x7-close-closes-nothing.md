@@ -7,7 +7,8 @@
 **Cause.** It worked out the market's price again from the levels, by other rules than the router's. It sold everything before it bought anything.
 
 **Fix.** A book states `marketToBuy` and `marketToSell`, which `close` and the console now use. The side that reduces the net position goes next, and a position limit's refusal halves its orders. With no price given, once one side has stopped, the other goes only as far as flat.
+A second tester broke that twice. A whole side still traded before the other failed, so neither now goes past flat by more than a tenth of the hedge. Followers stated the desk's own amended bid as the market, so they now subtract all its resting size.
 
-**Cost.** Each read of a book also finds the market's price. That was not timed.
+**Cost.** A hedge takes about ten orders to close, and can still be left open by a tenth. Each read of a book also finds the market's price. That was not timed.
 
 **Test.** `DistanceCheckTest.theLastPriceCountsForQuotesOrdersAndAmendments` and `PositionCommandsTest.oppositePartsOverThePositionLimitCloseInTurnsAndNeitherClosesAlone`.

@@ -112,6 +112,17 @@ def test_a_renewal_reaches_a_live_router_while_the_frozen_ones_still_hold_theirs
     play(cluster, bot)
 
 
+def test_a_long_lease_that_a_shard_lacks_is_soon_renewed_again() -> None:
+    cluster = Cluster(1)
+    cluster.serving = False
+
+    async def bot(client: Client) -> None:
+        async with client.lease("mine", ttl=3600):
+            await until(lambda: cluster.heard.count((0, "leases")) >= 3)
+
+    play(cluster, bot)
+
+
 def test_with_a_shard_down_no_call_goes_to_a_router_that_is_known_to_be_silent() -> None:
     cluster = Cluster(4)
     cluster.serving = False

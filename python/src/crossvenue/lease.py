@@ -6,6 +6,7 @@ import time
 
 from .routers import Request, Routers
 
+RETRY_SECONDS = 1
 LOG = logging.getLogger("crossvenue")
 
 
@@ -23,7 +24,8 @@ async def keep_renewing(routers: Routers, renewal: Request, ttl: float) -> None:
             began, usual = time.monotonic(), routers.current
             first = attempts.create_task(renew_at(usual))
             await asyncio.wait([first], timeout=ttl / 8)
-            if not (first.done() and first.result()):
+            renewed = first.done() and first.result()
+            if not renewed:
                 for url in set(routers.urls) - {usual}:
                     attempts.create_task(renew_at(url))
-            await asyncio.sleep(began + ttl / 4 - time.monotonic())
+            await asyncio.sleep(began + (ttl / 4 if renewed else min(ttl / 4, RETRY_SECONDS)) - time.monotonic())

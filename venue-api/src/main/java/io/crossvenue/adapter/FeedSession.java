@@ -25,7 +25,9 @@ public interface FeedSession {
     enum SymbolState {
         OPEN,
         CLOSED,
-        UNLISTED
+        UNLISTED,
+        /** Its trading has stopped for now, and its orders wait as in a halt of the venue. */
+        PAUSED
     }
 
     /** What the router hears. Prices are the venue's own, in ten-thousandths of a dollar. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.api.CutOff;
 import io.crossvenue.core.Refusal;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -285,6 +286,24 @@ class BotSessionTest {
         }
         heartbeat(leased, 1);
         return leased;
+    }
+
+    @Test
+    void afterEachStallTheLeaseIsRenewedAsOfTheEnginesLastMessage() {
+        RawTrader engine = logOnWithLease();
+
+        for (int stall = 0; stall < 4; stall++) {
+            bench.router.pause();
+            bench.world.runFor(Duration.ofMillis(1_000));
+            long sentMicros = bench.world.wallMicros();
+            engine.send("0", "");
+            bench.world.runFor(Duration.ofMillis(300));
+            bench.router.resume();
+            bench.world.runFor(Duration.ofMillis(20));
+
+            assertThat(cluster.lastRenewal.wantedAtMicros()).isBetween(sentMicros, sentMicros + 20_000);
+            engine.send("0", "");
+        }
     }
 
     private RawTrader logOnWithLease() {

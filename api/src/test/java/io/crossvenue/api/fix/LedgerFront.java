@@ -82,6 +82,7 @@ final class LedgerFront extends UnreliableFront {
     boolean othersReachShard0;
 
     int renewals;
+    Timing lastRenewal;
     int epochsRecalled;
     List<Integer> outOfReach = List.of();
     List<Integer> leaderless = List.of();
@@ -345,6 +346,7 @@ final class LedgerFront extends UnreliableFront {
     @Override
     public CompletableFuture<?> renewLease(Lease lease, Timing timing) {
         renewals++;
+        lastRenewal = timing;
         return call(() -> ledger.apply(new CancelCommand.PutLease(lease), clockMicros()));
     }
 

@@ -28,6 +28,9 @@ public final class CloseCommand extends OrderCommands.Waiting {
     /** How many prices it tries while the market moves away between its look at the book and its order. */
     private static final int PRICES_MAX = 5;
 
+    /** About how many orders close opposite parts. */
+    private static final int TURNS = 10;
+
     @Parameters(index = "0", paramLabel = "CONTRACT", description = "Its name.")
     String contract;
 
@@ -70,15 +73,20 @@ public final class CloseCommand extends OrderCommands.Waiting {
     }
 
     /**
-     * The side that reduces the net position goes next, so opposite parts take turns. Once the market has stopped one side,
-     * the other goes only as far as flat, unless the user has given a price.
+     * The side that reduces the net position goes next, so opposite parts take turns. Either may fail at any time, so
+     * neither goes far past flat. Once one has stopped, the other goes only as far as flat, unless the user has given a price.
      */
     private void unwind(Leg sales, Leg purchases) throws IOException, InterruptedException {
+        long pastFlat = (Math.min(sales.left, purchases.left) + TURNS - 1) / TURNS;
         while (sales.canGoOn() || purchases.canGoOn()) {
             boolean sells = sales.canGoOn() && (sales.left >= purchases.left || !purchases.canGoOn());
             Leg next = sells ? sales : purchases;
             Leg other = sells ? purchases : sales;
-            long most = other.canGoOn() || limit != null ? next.left : next.left - other.left;
+            long most = limit != null
+                    ? next.left
+                    : Math.min(
+                            next.left,
+                            next.left - other.left + (other.canGoOn() ? Math.max(pastFlat, next.sizeMin) : 0));
             if (most <= 0) {
                 return;
             }
@@ -96,6 +104,7 @@ public final class CloseCommand extends OrderCommands.Waiting {
         private final Set<String> venues;
         private final BoldestLimit boldest;
         private @Nullable String price = limit;
+        private final long sizeMin;
         private long sizeMax;
         private long left;
         private boolean stopped;
@@ -111,6 +120,14 @@ public final class CloseCommand extends OrderCommands.Waiting {
             left = whole(venues.stream().map(parts::get).map(BigDecimal::abs).reduce(BigDecimal.ZERO, BigDecimal::add));
             long allowed = limits.get("orderSize").longValue();
             sizeMax = Math.min(allowed == 0 ? left : allowed, Sizes.whole(Terms.SIZE_MAX));
+            sizeMin = left == 0
+                    ? 0
+                    : api.get("/v1/books/" + ApiClient.escape(contract))
+                            .path("listings")
+                            .valueStream()
+                            .mapToLong(listing -> whole(listing.path("minSize").decimalValue()))
+                            .max()
+                            .orElse(0);
             boldest = new BoldestLimit(api, contract, venues, limits.get("distance"));
             if (left > 0 && price == null && boldest.of(buys).isEmpty()) {
                 stopWithoutPrice();
@@ -123,7 +140,7 @@ public final class CloseCommand extends OrderCommands.Waiting {
 
         /** Sends one order. If a position limit refuses it, the next is half as large. */
         void trade(long most) throws IOException, InterruptedException {
-            long size = Math.min(most, sizeMax);
+            long size = Math.min(left - most < sizeMin ? left : most, sizeMax);
             JsonNode saved;
             try {
                 saved = price == null ? submitAtMarket(api, buys, size, boldest) : submit(api, buys, size, price);
@@ -133,7 +150,8 @@ public final class CloseCommand extends OrderCommands.Waiting {
                         && (refused.is(RefusalCode.POSITION_LIMIT) || refused.is(RefusalCode.DESK_POSITION_LIMIT))) {
                     return;
                 }
-                throw refused;
+                stop(String.valueOf(refused.getMessage()));
+                return;
             }
             if (saved == null) {
                 stopWithoutPrice();
@@ -147,8 +165,11 @@ public final class CloseCommand extends OrderCommands.Waiting {
         }
 
         private void stopWithoutPrice() {
-            err().println("crossvenue: there is no price at which to " + (buys ? "buy" : "sell") + " on "
-                    + String.join(" or ", venues));
+            stop("there is no price at which to " + (buys ? "buy" : "sell") + " on " + String.join(" or ", venues));
+        }
+
+        private void stop(String why) {
+            err().println("crossvenue: " + why);
             failAfterwards();
             stopped = true;
         }

@@ -58,6 +58,9 @@ final class StreamReader {
                                     .path("detail")
                                     .asText(),
                             e);
+                } else if (e.getCause() instanceof WebSocketHandshakeException busy
+                        && busy.getResponse().statusCode() >= 500) {
+                    fullInARow = 0;
                 }
             }
             Thread.sleep(DELAY_MILLIS);

@@ -12,6 +12,7 @@ import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.plan.MergedBook;
+import io.crossvenue.core.plan.OwnSizes;
 import java.util.Optional;
 import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
@@ -41,13 +42,14 @@ final class DistanceCheck {
     }
 
     /** What {@link #require} would now measure from, for YES. */
-    static MergedBook.Market market(Liquidity liquidity, Ledger ledger, String contract) {
+    static MergedBook.Market market(Liquidity liquidity, Ledger ledger, String contract, OwnSizes own) {
         return new MergedBook.Market(
-                price(liquidity, ledger, contract, Side.BUY), price(liquidity, ledger, contract, Side.SELL));
+                price(liquidity, ledger, contract, Side.BUY, own), price(liquidity, ledger, contract, Side.SELL, own));
     }
 
-    private static @Nullable Integer price(Liquidity liquidity, Ledger ledger, String contract, Side side) {
-        return new MarketPrice(liquidity, contract, Outcome.YES, side)
+    private static @Nullable Integer price(
+            Liquidity liquidity, Ledger ledger, String contract, Side side, OwnSizes own) {
+        return new MarketPrice(liquidity, contract, Outcome.YES, side, own)
                 .seen().stream()
                         .boxed()
                         .findFirst()

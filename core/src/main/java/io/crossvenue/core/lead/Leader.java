@@ -376,7 +376,7 @@ public final class Leader {
     }
 
     public MergedBook.Market market(String contract) {
-        return DistanceCheck.market(liquidity, proposals.ledger(), contract);
+        return DistanceCheck.market(liquidity, proposals.ledger(), contract, ownSizes(contract, time.wallMicros()));
     }
 
     /** See {@link MarkPrice}. A standby knows it too. */

@@ -38,6 +38,7 @@ public final class Book {
     private long staleThroughBatch = -1;
 
     private boolean seen;
+    private boolean paused;
     private int payout = NO_PAYOUT;
 
     private ListingTerms published = ListingTerms.NONE;
@@ -137,6 +138,11 @@ public final class Book {
         return state;
     }
 
+    /** Whether trading has stopped for now, on its whole venue or in this market alone. */
+    public boolean halted() {
+        return paused || feed.halted();
+    }
+
     /** What the venue has said that the contract's YES pays, or {@link #NO_PAYOUT}. */
     public int payout() {
         return payout;
@@ -234,7 +240,8 @@ public final class Book {
         return 1L << (price % 61);
     }
 
-    void reset(State newState) {
+    void reset(State newState, boolean nowPaused) {
+        paused = nowPaused;
         if (newState == State.AWAITED && !stale()) {
             staleBids = copyOf(bids);
             staleAsks = copyOf(asks);

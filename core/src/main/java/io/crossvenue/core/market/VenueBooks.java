@@ -78,6 +78,11 @@ public final class VenueBooks {
     }
 
     public void reset(int key, Book.State state) {
+        reset(key, state, false);
+    }
+
+    /** @param paused the market is open, but its venue has halted it alone */
+    public void reset(int key, Book.State state, boolean paused) {
         Book book = book(key);
         if (book != null) {
             if (state == Book.State.UNLISTED) {
@@ -85,7 +90,7 @@ public final class VenueBooks {
             } else {
                 unlisted.remove(book);
             }
-            book.reset(state);
+            book.reset(state, paused);
         }
     }
 
@@ -173,7 +178,7 @@ public final class VenueBooks {
         kept.forEach(this::giveKey);
         for (Book book : kept) {
             if (book.state() == Book.State.OPEN) {
-                book.reset(Book.State.AWAITED);
+                book.reset(Book.State.AWAITED, false);
             }
         }
     }

@@ -31,7 +31,7 @@ public record ListingState(
                 book.venue(),
                 book.listing().symbol(),
                 book.state(),
-                book.feed().halted(),
+                book.halted(),
                 rules.tick(),
                 rules.minRestingSize(),
                 unknown);

@@ -12,6 +12,7 @@ import io.crossvenue.core.market.Book;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Amendment;
+import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Holding;
 import io.crossvenue.core.order.Listing;
 import io.crossvenue.core.order.OrderKey;
@@ -103,6 +104,19 @@ class DistanceCheckTest {
         assertThatThrownBy(() -> shard.amend(resting, new Amendment("a", 0, far.limit())))
                 .hasMessageContaining("further than 0.05");
         assertThat(shard.order(shard.submit(reaching.apply(4_300)))).isNotNull();
+    }
+
+    @Test
+    void aStandbyDoesNotStateTheDesksOwnBidAsTheMarket() {
+        shard.a.shows(true, 3_000, 100);
+        shard.a.asks(6_000, 100);
+        long bid = shard.submit(new Terms(Side.BUY, Outcome.YES, 10_00, 4_300, TimeInForce.GTC, 0));
+        shard.b.reports(ChildState.WORKING, 0);
+        shard.b.shows(true, 4_300, 10);
+
+        shard.amend(bid, new Amendment("lower", 0, 4_200));
+
+        assertThat(shard.standby.market("C")).isEqualTo(new MergedBook.Market(6_000, 3_000));
     }
 
     @Test

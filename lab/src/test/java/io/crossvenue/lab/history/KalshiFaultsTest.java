@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.desk.Kill;
+import io.crossvenue.core.market.Book;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.Outcome;
@@ -157,23 +158,36 @@ class KalshiFaultsTest {
 
         MergedBook book = routers.ask(front -> front.book("C0", Outcome.YES));
 
-        assertThat(book.listings()).noneMatch(ListingState::halted);
+        assertThat(book.listings())
+                .singleElement()
+                .returns(Book.State.OPEN, ListingState::state)
+                .returns(paused == 0, ListingState::halted);
         assertThat(book.asks().isEmpty()).isEqualTo(paused == 0);
     }
 
     @Test
     void noChildLeavesWithoutAGroupAndTheGroupIsAskedForUntilItIsMade() {
         AtomicBoolean failing = new AtomicBoolean(true);
-        reconnectThrough(answer -> failing.get() && answer.contains("{\"order_group_id\"")
-                ? answer.replaceFirst("HTTP/1.1 20.", "HTTP/1.1 503")
-                : answer);
+        reconnectThrough(answer -> failing.get() ? withoutNewGroups(answer) : answer);
 
-        assertThat(routers.trade("early", 10).filled()).isZero();
+        assertThat(routers.trade("early", 10).children()).isNotEmpty().allMatch(child -> child.filled() == 0);
         assertThat(routers.childrenAtVenue()).isZero();
 
         failing.set(false);
         routers.runFor(3_000);
         assertThat(routers.trade("later", 10).children()).singleElement().matches(child -> child.filled() == 10_00);
+    }
+
+    @Test
+    void anOrderWaitsForAGroupThatIsBeingMade() {
+        AtomicBoolean failing = new AtomicBoolean(true);
+        reconnectThrough(answer -> failing.get() ? withoutNewGroups(answer) : answer);
+        routers.ask(front -> front.submit(Routers.key("early"), Routers.buy(10)));
+
+        failing.set(false);
+        routers.runFor(3_000);
+
+        assertThat(routers.order("early").children()).extracting(Child::filled).containsExactly(0L, 10_00L);
     }
 
     @ParameterizedTest
@@ -195,6 +209,10 @@ class KalshiFaultsTest {
 
         long until = routers.world.wallMicros() - 5_000_000;
         routers.ask(front -> front.checkHeard("", until));
+    }
+
+    private static String withoutNewGroups(String answer) {
+        return answer.contains("{\"order_group_id\"") ? answer.replaceFirst("HTTP/1.1 20.", "HTTP/1.1 503") : answer;
     }
 
     private static String stillOpen(String answer) {

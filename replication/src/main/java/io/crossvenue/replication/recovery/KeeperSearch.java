@@ -28,7 +28,7 @@ public final class KeeperSearch {
         this.then = then;
     }
 
-    /** @param afterAWrite runs a task once this replica has synced its log, and never if it has no vote */
+    /** Answers the others' searches. {@code afterAWrite} runs a task once this replica has synced its log, and never if it has no vote. */
     public static void serve(ReplicaGroup group, PeerPort port, Consumer<Runnable> afterAWrite) {
         port.serve(
                 group.service(SERVICE),

@@ -127,12 +127,12 @@ final class FeedReader {
         @Override
         public void reset(int key, FeedSession.SymbolState state) {
             Book.State bookState = switch (state) {
-                case OPEN -> Book.State.OPEN;
+                case OPEN, PAUSED -> Book.State.OPEN;
                 case CLOSED -> Book.State.CLOSED;
                 case UNLISTED -> Book.State.UNLISTED;
             };
             heardSinceRest++;
-            tellBooks(key, (books, book) -> books.reset(book, bookState));
+            tellBooks(key, (books, book) -> books.reset(book, bookState, state == FeedSession.SymbolState.PAUSED));
         }
 
         @Override

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the router needs of one of Kalshi's markets.
  *
- * @param state a market that has yet to open, or is paused, counts as unlisted, because a close would end its orders
+ * @param state a market that has yet to open counts as unlisted, because a close would end its orders
  * @param tick the least multiple of the steps of all its bands of prices
  * @param exchange the number of the exchange shard that trades it, if the venue says
  * @param payout what YES pays, once there is a result that is not in dispute
@@ -33,6 +33,7 @@ public record KalshiMarket(
                 switch (status) {
                     case "active" -> FeedSession.SymbolState.OPEN;
                     case "closed", "determined", "disputed", "amended", "finalized" -> FeedSession.SymbolState.CLOSED;
+                    case "inactive" -> FeedSession.SymbolState.PAUSED;
                     default -> FeedSession.SymbolState.UNLISTED;
                 },
                 tick(json),
@@ -53,7 +54,7 @@ public record KalshiMarket(
 
     KalshiMarket unlessOn(Set<Integer> pausedExchanges) {
         return state == FeedSession.SymbolState.OPEN && pausedExchanges.contains(exchange == null ? 0 : exchange)
-                ? with(FeedSession.SymbolState.UNLISTED, null)
+                ? with(FeedSession.SymbolState.PAUSED, null)
                 : this;
     }
 
@@ -73,7 +74,7 @@ public record KalshiMarket(
             case "deactivated" ->
                 state == FeedSession.SymbolState.OPEN
                                 && news.path("is_deactivated").asBoolean(true)
-                        ? with(FeedSession.SymbolState.UNLISTED, null)
+                        ? with(FeedSession.SymbolState.PAUSED, null)
                         : this;
             case "price_level_structure_updated" ->
                 tick(news) == 0 ? this : new KalshiMarket(ticker, event, state, tick(news), exchange, payout);

@@ -93,14 +93,21 @@ public final class KalshiOrderSession implements OrderSession {
 
     @Override
     public String fence(String symbol, boolean rests) {
-        return groups.fence(Objects.requireNonNullElse(facts.exchangeOf(symbol), 0), rests);
+        return groups.fence(exchangeOf(symbol), rests);
+    }
+
+    private int exchangeOf(String symbol) {
+        return Objects.requireNonNullElse(facts.exchangeOf(symbol), 0);
     }
 
     @Override
     public void place(VenueOrder child) {
         if (child.fence().isEmpty()) {
-            // If it were lost on the way, nothing could shut it out.
-            account.loop().execute(() -> router.report(rejected(child, VenueReport.Trouble.NONE, "no order group")));
+            // If it were lost on the way, nothing could shut it out. A quick reject would use up its order's tries.
+            groups.whenMade(
+                    exchangeOf(child.symbol()),
+                    !child.immediate(),
+                    () -> router.report(rejected(child, VenueReport.Trouble.NONE, "no order group")));
             return;
         }
         ObjectNode order = KalshiJson.object()

@@ -36,6 +36,7 @@ final class OrderGroups {
     private static final int TRIGGERED_KEPT = 10_000;
     private static final long READ_AGAIN_NS = 5_000 * Time.MILLIS;
     private static final long RETRY_NS = 500 * Time.MILLIS;
+    private static final long LOOK_NS = 10 * Time.MILLIS;
 
     final SpentGroups spent;
 
@@ -145,6 +146,17 @@ final class OrderGroups {
             create(kind, () -> {});
         }
         return group == null ? "" : exchange + ":" + group.id;
+    }
+
+    /** Runs the task once there is such a group, or once a repeated request for it has had its time. */
+    void whenMade(int exchange, boolean rests, Runnable then) {
+        await(new Kind(exchange, rests), loop.nowNs() + 2 * RETRY_NS, then);
+    }
+
+    private void await(Kind kind, long untilNs, Runnable then) {
+        loop.schedule(
+                LOOK_NS,
+                current.containsKey(kind) || loop.nowNs() >= untilNs ? then : () -> await(kind, untilNs, then));
     }
 
     /** Puts the child's order in its group, if it has one. */

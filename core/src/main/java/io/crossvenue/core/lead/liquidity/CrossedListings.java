@@ -231,7 +231,7 @@ public final class CrossedListings {
     /** Other firms' best price, or 0. A halted venue's prices are frozen, and say nothing of the market. */
     private int best(Book book, Side maker) {
         Ladder ladder = book.side(maker);
-        for (int rank = 0; rank < ladder.depth() && !book.feed().halted(); rank++) {
+        for (int rank = 0; rank < ladder.depth() && !book.halted(); rank++) {
             if (liquidity.own(book).othersSize(maker, ladder.price(rank), ladder.size(rank)) > 0) {
                 return ladder.price(rank);
             }

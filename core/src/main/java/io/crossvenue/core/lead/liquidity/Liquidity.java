@@ -110,7 +110,7 @@ public final class Liquidity {
 
     /** Whether the book's venue says that it has halted, on its feed or by refusing messages. */
     public boolean halted(Book book) {
-        return book.feed().halted() || gateway(book).refusesAsHalted();
+        return book.halted() || gateway(book).refusesAsHalted();
     }
 
     /**
@@ -122,7 +122,7 @@ public final class Liquidity {
         for (Book book : books(contract)) {
             int best = book.bestPrice(side.opposite());
             if (best != 0
-                    && (book.stale() ? mayTrade(book) : !book.feed().halted() && !crossed.awaitsOperator(book))
+                    && (book.stale() ? mayTrade(book) : !book.halted() && !crossed.awaitsOperator(book))
                     && counts.test(book)) {
                 reach = Math.min(reach, side.cost(best) - 1);
             }
@@ -139,7 +139,7 @@ public final class Liquidity {
         long best = side.cost(side == Side.BUY ? 0 : Dollars.ONE);
         for (Book book : books(contract)) {
             unseen |= !book.seen() && mayTrade(book);
-            if (book.bestPrice(side) != 0 && !book.stale() && !book.feed().halted()) {
+            if (book.bestPrice(side) != 0 && !book.stale() && !book.halted()) {
                 best = Math.max(best, side.cost(book.bestPrice(side)));
             }
         }
@@ -148,12 +148,12 @@ public final class Liquidity {
 
     /** Whether its prices are the market's: none of a halt, a kill switch, a quarantine or a doubted listing keeps them out of reach. */
     public boolean isMarket(Book book) {
-        return !book.feed().halted() && proposals.ledger().mayRouteTo(book.venue()) && !crossed.awaitsOperator(book);
+        return !book.halted() && proposals.ledger().mayRouteTo(book.venue()) && !crossed.awaitsOperator(book);
     }
 
     /** Whether neither the desk nor the venue has stopped trading there. */
     public boolean mayTrade(Book book) {
-        return mayRouteTo(book) && !book.feed().halted();
+        return mayRouteTo(book) && !book.halted();
     }
 
     /** False under a kill switch or a quarantine of its venue, and while its listing looks wrong. */

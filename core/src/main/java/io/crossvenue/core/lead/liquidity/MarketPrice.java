@@ -3,6 +3,7 @@ package io.crossvenue.core.lead.liquidity;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
+import io.crossvenue.core.plan.OwnSizes;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -17,8 +18,15 @@ public final class MarketPrice {
     private final Liquidity liquidity;
     private final Outcome outcome;
     private final Side side;
+    private final OwnSizes desks;
 
     public MarketPrice(Liquidity liquidity, String contract, Outcome outcome, Side side) {
+        this(liquidity, contract, outcome, side, (book, maker, price) -> 0);
+    }
+
+    /** @param desks for a standby, whose own books lack the children of orders that are changing */
+    public MarketPrice(Liquidity liquidity, String contract, Outcome outcome, Side side, OwnSizes desks) {
+        this.desks = desks;
         this.liquidity = liquidity;
         this.outcome = outcome;
         this.side = side;
@@ -30,9 +38,7 @@ public final class MarketPrice {
 
     /** By what this replica has seen. A halted venue's frozen prices are the market only while no other venue has one. */
     public OptionalInt seen() {
-        return market(tradable.stream().filter(book -> !book.feed().halted()).toList())
-                .or(() -> market(tradable))
-                .stream()
+        return market(tradable.stream().filter(book -> !book.halted()).toList()).or(() -> market(tradable)).stream()
                 .mapToInt(cost -> Math.toIntExact(side.cost(cost)))
                 .findFirst();
     }
@@ -51,8 +57,10 @@ public final class MarketPrice {
     }
 
     private Stream<Long> shown(List<Book> books, Side taker) {
+        Side maker = outcome.side(taker, Outcome.YES).opposite();
         return books.stream()
-                .map(book -> liquidity.othersBest(book, outcome, taker, price -> true))
+                .map(book -> liquidity.othersBest(
+                        book, outcome, taker, price -> book.side(maker).sizeAt(price) > desks.at(book, maker, price)))
                 .filter(Objects::nonNull)
                 .map(level -> side.cost(level.price()));
     }

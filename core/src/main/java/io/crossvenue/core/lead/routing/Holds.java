@@ -82,7 +82,7 @@ record Holds(Proposals proposals, Liquidity liquidity, Time time) {
             Book book = child.intent().resting() && !child.state().ended() ? liquidity.bookOf(order, child) : null;
             if (book != null && order.stop() != null && liquidity.halted(book)) {
                 return Hold.CANCEL_AWAITS_HALTED_VENUE;
-            } else if (book != null && book.feed().halted()) {
+            } else if (book != null && book.halted()) {
                 // Only the feed tells when a halt ends, and nothing else would wake an order that rests quietly.
                 return Hold.ON_HALTED_VENUE;
             }
