@@ -50,6 +50,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>{@code not-archived}: A finished order is not stored as its trader heard it.
  *   <li>{@code paused-without-cause}: An order is left paused with no unsettled child on a {@code finality: none}
  *       venue.
+ *   <li>{@code paid-for-speed-unasked}: A child says that it paid to save time, and its trader did not ask for that.
  *   <li>{@code formats-differ}: A finished order did not come back from its binary form as it does from CBOR.
  *   <li>{@code amendment-broken}, {@code last-word-undone}, {@code repeat-not-recognised}, {@code read-went-back}, {@code kill-switch-ignored}:
  *       That request did not do what it promises.
@@ -200,7 +201,17 @@ final class InvariantChecker {
         }
         if (before == null || before.version() < order.version()) {
             checkAmendment(before, order);
+            checkPaidForSpeed(order);
             newestHeard.put(order.id(), order);
+        }
+    }
+
+    /** No simulated trader has a default. */
+    private void checkPaidForSpeed(Order order) {
+        if (order.isFinal()
+                && order.submitted().options().payForSpeedOr(0) == 0
+                && order.children().stream().anyMatch(child -> child.intent().paidForSpeedMicros() > 0)) {
+            violations.add("paid-for-speed-unasked", order.id() + " paid more to save time");
         }
     }
 
