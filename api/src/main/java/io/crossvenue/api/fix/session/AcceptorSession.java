@@ -7,8 +7,10 @@ import io.crossvenue.fix.FixSettings;
 import io.crossvenue.fix.FixWriter;
 import io.crossvenue.fix.Tag;
 import io.crossvenue.platform.Loop;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The acceptor's side of the FIX 4.4 session layer, for one connection. No router stores a session's messages. After a
@@ -36,6 +38,7 @@ public final class AcceptorSession extends FixLink implements MessageSink {
     private InboundQueue inbound = new InboundQueue();
     private Resender resender = new Resender(this);
     private Stage stage = Stage.CONNECTED;
+    private @Nullable Logon firstLogon;
     private long logonIn;
     private long logonOut;
 
@@ -244,6 +247,7 @@ public final class AcceptorSession extends FixLink implements MessageSink {
         Header.checkForm(message);
         checkSender(message);
         Logon logon = Logon.read(message);
+        firstLogon = logon;
         sequenceNumbers.heard(logonIn);
         inbound.handled(logonIn);
         stage = Stage.OPENING;
@@ -422,6 +426,7 @@ public final class AcceptorSession extends FixLink implements MessageSink {
         Refusal.require(
                 logon.flag(Tag.RESET_SEQ_NUM_FLAG) && logon.sequence() == 1,
                 "already logged on; a second Logon must have ResetSeqNumFlag(141)=Y and MsgSeqNum(34) 1");
+        Objects.requireNonNull(firstLogon).requireSameTerms(logon);
         resender.requireUnreadKept();
         int heartbeatSec = Logon.heartbeatSec(logon);
         Resender before = resender;

@@ -5,6 +5,7 @@ import io.crossvenue.core.cancel.Lease;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.fix.Tag;
 import io.crossvenue.router.front.Cursor;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,10 +51,22 @@ public record Logon(
                         ? logon.number(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, 1, SequenceNumbers.SEQUENCE_MAX)
                         : 0,
                 heartbeatSec,
-                logon.has(Tag.LEASE_TTL_MS) ? lease(logon, trader, heartbeatSec) : null);
+                lease(logon, trader, heartbeatSec));
     }
 
-    private static Lease lease(Inbound logon, String trader, int heartbeatSec) {
+    /** A Logon inside this one's session only renumbers it, so it must not ask for another trader or lease. */
+    void requireSameTerms(Inbound later) {
+        Refusal.require(
+                (!later.has(Tag.USERNAME) || later.text(Tag.USERNAME).equals(trader))
+                        && Objects.equals(lease, lease(later, trader, heartbeatSec(later))),
+                "a Logon inside a session cannot change Username(553) or LeaseTtlMs(" + Tag.LEASE_TTL_MS
+                        + "); connect again");
+    }
+
+    private static @Nullable Lease lease(Inbound logon, String trader, int heartbeatSec) {
+        if (!logon.has(Tag.LEASE_TTL_MS)) {
+            return null;
+        }
         long ttlMillis = logon.number(Tag.LEASE_TTL_MS, Lease.TTL_MILLIS_MIN, Lease.TTL_MILLIS_MAX);
         Refusal.require(
                 ttlMillis >= 3_000L * heartbeatSec,
