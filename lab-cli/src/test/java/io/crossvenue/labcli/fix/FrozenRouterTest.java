@@ -1,67 +1,136 @@
 package io.crossvenue.labcli.fix;
 
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
+import java.net.Socket;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossvenue.labcli.TestCluster;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.nio.channels.ServerSocketChannel;
+import java.net.ServerSocket;
 import java.nio.channels.SocketChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+import quickfix.Application;
+import quickfix.ApplicationAdapter;
+import quickfix.DefaultMessageFactory;
+import quickfix.FileStoreFactory;
+import quickfix.Initiator;
+import quickfix.SessionID;
+import quickfix.SessionSettings;
+import quickfix.SocketInitiator;
 
-/** A frozen router's machine accepts connections, and nothing answers on them. Two bare sockets stand in for the routers. */
+/** QuickFIX/J with the manual's settings and its loop over the routers. */
 class FrozenRouterTest {
-    private final List<SocketChannel> atFrozen = new ArrayList<>();
-    private final List<SocketChannel> atSpare = new ArrayList<>();
+    @RegisterExtension
+    static final TestCluster cluster = new TestCluster();
 
-    /** The short wait for a Logon's answer only makes the test quick. */
+    private final List<AutoCloseable> sockets = new ArrayList<>();
+
+    @AfterEach
+    void close() throws Exception {
+        for (AutoCloseable socket : sockets) {
+            socket.close();
+        }
+    }
+
     @Test
-    @ExpectedToFail(
-            value =
-                    "with the manual's settings, QuickFIX/J goes back to its first address after any connection that was made",
-            withExceptions = MultipleFailuresError.class)
-    void anEngineWhoseLogonsGoUnansweredTriesItsSpareAddress() throws Exception {
-        try (ServerSocketChannel frozen = listen();
-                ServerSocketChannel spare = listen();
-                QuickFixClient engine = new QuickFixClient(
-                        "frozen-out",
-                        "key",
-                        frozen.socket().getLocalPort(),
-                        spare.socket().getLocalPort(),
-                        "LogonTimeout=1")) {
-            engine.await(
-                    "a third dial, or one to the spare",
-                    () -> dials(spare, atSpare) > 0 || dials(frozen, atFrozen) > 2);
-        } finally {
-            for (SocketChannel connection : atFrozen) {
-                connection.close();
+    void anEnginePassesOverAFrozenRouterAndADeadMachine(@TempDir Path store) throws Exception {
+        SessionSettings settings = new SessionSettings(new ByteArrayInputStream(inManual("ini")
+                .replace("THE-TRADERS-KEY", cluster.key(0))
+                .replace("fix-store", store.toString())
+                .getBytes(UTF_8)));
+        List<InetSocketAddress> routers = List.of(
+                frozen(50),
+                dead(),
+                new InetSocketAddress(
+                        "127.0.0.1", cluster.info().routers().get(0).fixPort()));
+        CountDownLatch loggedOn = new CountDownLatch(1);
+        Application app = new ApplicationAdapter() {
+            @Override
+            public void onLogon(SessionID session) {
+                loggedOn.countDown();
             }
-            for (SocketChannel connection : atSpare) {
-                connection.close();
-            }
-        }
+        };
+        Thread loop = new Thread(new FutureTask<>(() -> keepLoggedOn(app, settings, routers)));
 
-        assertSoftly(promise -> promise.assertThat(atSpare).isNotEmpty());
+        loop.start();
+        boolean inTime = loggedOn.await(60, TimeUnit.SECONDS);
+        loop.interrupt();
+        loop.join();
+
+        assertThat(inTime).isTrue();
     }
 
-    private static ServerSocketChannel listen() throws IOException {
-        ServerSocketChannel port = ServerSocketChannel.open();
-        port.configureBlocking(false);
-        return port.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+    @Test
+    void theLoopIsTheManuals() throws IOException {
+        assertThat(Files.readString(
+                        Path.of("src/test/java", getClass().getName().replace('.', '/') + ".java")))
+                .containsIgnoringWhitespaces(inManual("java"));
     }
 
-    private static int dials(ServerSocketChannel port, List<SocketChannel> accepted) {
-        try {
-            Optional.ofNullable(port.accept()).ifPresent(accepted::add);
-            return accepted.size();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+    private static Void keepLoggedOn(Application app, SessionSettings settings, List<InetSocketAddress> routers)
+            throws Exception {
+        SessionID session = settings.sectionIterator().next();
+settings.setLong(session, "ReconnectInterval", 100_000_000); // Only this loop dials again.
+        for (int turn = 0, misses = 0; ; turn++) {
+            InetSocketAddress router = routers.get(turn % routers.size());
+    try (Socket probe = new Socket()) {
+        probe.connect(router, 1_000);
+    } catch (IOException away) {
+        Thread.sleep(200);
+        continue;
+    }
+            settings.setString(session, "SocketConnectHost", router.getHostString());
+            settings.setLong(session, "SocketConnectPort", router.getPort());
+            Initiator engine =
+                    new SocketInitiator(app, new FileStoreFactory(settings), settings, new DefaultMessageFactory());
+            engine.start();
+            try {
+                Thread.sleep(2_500L * (1 + misses++ / routers.size())); // Longer in each round, in case all are slow.
+                while (engine.isLoggedOn()) {
+                    misses = 0;
+                    Thread.sleep(100);
+                }
+            } finally {
+                engine.stop(true);
+            }
         }
+    }
+
+    private static String inManual(String language) throws IOException {
+        return Files.readString(Path.of("../docs/fix.md"))
+                .split("```" + language, 2)[1]
+                .split("```", 2)[0];
+    }
+
+    /** The kernel accepts so many connections, and nothing answers on them. */
+    private InetSocketAddress frozen(int backlog) throws IOException {
+        ServerSocket port = new ServerSocket(0, backlog, InetAddress.getLoopbackAddress());
+        sockets.add(port);
+        return (InetSocketAddress) port.getLocalSocketAddress();
+    }
+
+    /** With its backlog full, the kernel drops each further attempt in silence. */
+    private InetSocketAddress dead() throws IOException {
+        InetSocketAddress address = frozen(1);
+        for (int n = 0; n < 4; n++) {
+            SocketChannel filler = SocketChannel.open();
+            sockets.add(filler);
+            filler.configureBlocking(false);
+            filler.connect(address);
+        }
+        return address;
     }
 }
