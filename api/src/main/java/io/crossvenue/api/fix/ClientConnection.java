@@ -15,8 +15,10 @@ import io.crossvenue.core.cancel.Lease;
 import io.crossvenue.core.desk.Role;
 import io.crossvenue.core.desk.Trader;
 import io.crossvenue.core.session.FixSession;
+import io.crossvenue.fix.Tag;
 import io.crossvenue.platform.Host;
 import io.crossvenue.router.front.Front;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
@@ -41,6 +43,7 @@ final class ClientConnection implements SessionApplication {
     private String trader = "";
     private String keyHash = "";
     private boolean auditor;
+    private List<Integer> toldAway = List.of();
     /** Starts trading, given the first of our numbers that the trader has not read. */
     private LongUnaryOperator start = nextExpected -> 0;
 
@@ -127,6 +130,22 @@ final class ClientConnection implements SessionApplication {
                                 + ClusterRequests.refusalIn(failure).detail());
                     }
                 }));
+    }
+
+    /** Sends a News whenever that has changed. */
+    void tellOfShardsAway(List<Integer> shards) {
+        if (trading == null || shards.equals(toldAway)) {
+            return;
+        }
+        toldAway = shards;
+        String text = shards.isEmpty()
+                ? "the shards are in reach again, and their reports follow"
+                : "this router cannot reach shards " + shards + ", so their orders may be filling unreported";
+        tasks.run(() -> session.send(
+                "B",
+                out -> out.text(Tag.HEADLINE, shards.isEmpty() ? "back" : "away")
+                        .number(Tag.LINES_OF_TEXT, 1)
+                        .text(Tag.TEXT, text)));
     }
 
     private void leaveCutOffRouter() {

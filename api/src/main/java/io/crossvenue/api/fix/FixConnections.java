@@ -5,6 +5,7 @@ import io.crossvenue.api.ByteBudget;
 import io.crossvenue.api.CutOff;
 import io.crossvenue.platform.Host;
 import io.crossvenue.router.call.Timing;
+import io.crossvenue.router.front.Front;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -20,6 +21,7 @@ final class FixConnections implements CutOff.Listener {
     final Set<ClientConnection> clients = new LinkedHashSet<>();
 
     private @Nullable FixPort port;
+    private List<Integer> lost = List.of();
     private boolean inquiring;
 
     FixConnections(Host host, ApiThread apiThread, ByteBudget unreadOrders) {
@@ -55,27 +57,33 @@ final class FixConnections implements CutOff.Listener {
 
     @Override
     public void from(List<Integer> shards) {
-        if (!apiThread.front().lacksShard0()) {
-            sendAway(shards);
-        } else if (!inquiring) {
+        lost = shards;
+        if (!inquiring) {
             inquire();
         }
     }
 
-    /** If shard 0 is down, no router can open another session, and these ones can still cancel on the other shards. */
+    /**
+     * Sessions are sent away only to a better router. If the shard is down for all, every port would shut at once, and without
+     * shard 0 no other session could open. They are told instead of what they cannot hear.
+     */
     @SuppressWarnings("FutureReturnValueIgnored")
     private void inquire() {
-        inquiring = apiThread.front().lacksShard0() && !clients.isEmpty();
-        if (inquiring) {
-            apiThread.front().othersReachShard0().thenAccept(reached -> {
-                if (reached && apiThread.front().lacksShard0()) {
-                    inquiring = false;
-                    sendAway(List.of(0));
-                } else {
-                    inquire();
-                }
-            });
-        }
+        inquiring = true;
+        Front front = apiThread.front();
+        front.othersReachShard0().thenAccept(better -> {
+            List<Integer> away = front.shardsOutOfReach();
+            inquiring = false;
+            if (away.stream().noneMatch(lost::contains)) {
+                clients.forEach(client -> client.tellOfShardsAway(List.of()));
+            } else if (better) {
+                sendAway(away);
+            } else {
+                lost = away;
+                clients.forEach(client -> client.tellOfShardsAway(away));
+                inquire();
+            }
+        });
     }
 
     private void sendAway(List<Integer> shards) {

@@ -71,9 +71,10 @@
  * <h2>A lost shard</h2>
  *
  * <p>A router that has had no leader in reach for 10 s logs its sessions out. So does one that has lost one shard for
- * that long, again at 30 s, at 90 s and so on, and it shuts its port for 3 s each time. If it has lost shard 0, it
- * waits until another router says that it can open a session. Until then its sessions can still trade on the other
- * shards, but hear nothing of shard 0 until it is back. While no router in reach has shard 0 and another shard works,
+ * that long, again at 30 s, at 90 s and so on, and it shuts its port for 3 s each time. It first waits until
+ * another router says that it can open a session, and has shard 0 or lacks fewer of the same shards. Until then its
+ * sessions can still trade on the other shards, and a News tells them which ones they cannot hear.
+ * While no router in reach has shard 0 and another shard works,
  * the port is shut for only 2 s in every 12, so that refused Logons can renew their leases.
  *
  * <h2>Further bounds</h2>

@@ -24,8 +24,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 class SessionTest {
     private static final String LOGON = "98=0|108=30|554=alice-key-for-tests";
@@ -87,6 +85,7 @@ class SessionTest {
     void soDoesOneThatIsCutOffFromAShardButItTakesThemBackForEverLonger() {
         RawTrader alice = bench.logOn("alice");
         bench.cluster.outOfReach = List.of(1);
+        bench.cluster.othersReachShard0 = true;
         bench.pass(9);
         assertThat(alice.closed).isFalse();
         bench.pass(3);
@@ -149,9 +148,6 @@ class SessionTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a session that is kept is sent no word of the lost shard",
-            withExceptions = MultipleFailuresError.class)
     void theyAreToldOfItIfNoOtherRouterReachesItEither() {
         RawTrader alice = bench.logOn("alice");
         assertThat(alice.take()).isEmpty();
@@ -162,6 +158,45 @@ class SessionTest {
 
         List<String> heard = alice.heard(35, 58);
         assertSoftly(promise -> promise.assertThat(heard).isNotEmpty());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aShardThatIsDownForAllShutsNoPortAndEverySessionIsToldOnceAndOfItsReturn(int shard) {
+        RawTrader alice = bench.logOn("alice");
+        bench.cluster.outOfReach = List.of(shard);
+        for (int second = 0; second < 35; second++) {
+            bench.pass(1);
+            assertThat(bench.connect("bob").closed).isFalse();
+        }
+        RawTrader late = bench.logOn("bob");
+        bench.pass(2);
+
+        bench.cluster.outOfReach = List.of();
+        bench.pass(2);
+
+        assertThat(alice.heard(35, 148)).containsExactly("35=B 148=away", "35=B 148=back");
+        assertThat(late.heard(35, 148)).containsExactly("35=B 148=away", "35=B 148=back");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "108=1, 108=1|20101=3000, false",
+        "108=1|20101=3000, 108=1, false",
+        "108=1|20101=9000, 108=1|20101=3000, false",
+        "108=1|20101=3000, 108=2|20101=3000, false",
+        "108=1, 108=1|553=bob, false",
+        "108=1|20101=9000, 108=3|553=alice|20101=9000, true"
+    })
+    void aLogonInsideASessionMustKeepItsTraderAndLease(String first, String second, boolean taken) {
+        RawTrader engine = bench.connect("alice");
+        engine.send("A", "98=0|141=Y|554=alice-key-for-tests|" + first);
+        assertThat(engine.closed).isFalse();
+
+        engine.nextOut = 1;
+        engine.send("A", "98=0|141=Y|554=alice-key-for-tests|" + second);
+
+        assertThat(engine.closed).isNotEqualTo(taken);
     }
 
     @Test

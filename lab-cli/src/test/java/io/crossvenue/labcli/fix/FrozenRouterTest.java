@@ -1,6 +1,5 @@
 package io.crossvenue.labcli.fix;
 
-import java.net.Socket;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +9,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -55,7 +55,8 @@ class FrozenRouterTest {
                 frozen(50),
                 dead(),
                 new InetSocketAddress(
-                        "127.0.0.1", cluster.info().routers().get(0).fixPort()));
+                        InetAddress.getLoopbackAddress(),
+                        cluster.info().routers().get(0).fixPort()));
         CountDownLatch loggedOn = new CountDownLatch(1);
         Application app = new ApplicationAdapter() {
             @Override
@@ -83,15 +84,15 @@ class FrozenRouterTest {
     private static Void keepLoggedOn(Application app, SessionSettings settings, List<InetSocketAddress> routers)
             throws Exception {
         SessionID session = settings.sectionIterator().next();
-settings.setLong(session, "ReconnectInterval", 100_000_000); // Only this loop dials again.
+        settings.setLong(session, "ReconnectInterval", 100_000_000); // Only this loop dials again.
         for (int turn = 0, misses = 0; ; turn++) {
             InetSocketAddress router = routers.get(turn % routers.size());
-    try (Socket probe = new Socket()) {
-        probe.connect(router, 1_000);
-    } catch (IOException away) {
-        Thread.sleep(200);
-        continue;
-    }
+            try (Socket probe = new Socket()) {
+                probe.connect(router, 1_000);
+            } catch (IOException away) {
+                Thread.sleep(200);
+                continue;
+            }
             settings.setString(session, "SocketConnectHost", router.getHostString());
             settings.setLong(session, "SocketConnectPort", router.getPort());
             Initiator engine =

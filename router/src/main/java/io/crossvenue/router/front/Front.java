@@ -291,7 +291,10 @@ public interface Front {
     /** The shards that may be trading unheard: neither a leader nor a majority of their replicas is in reach. */
     List<Integer> shardsOutOfReach();
 
-    /** Whether another router says that it can open a FIX session. A "no" takes a second, and may be only silence. */
+    /**
+     * Whether another router says that it can open a FIX session, and lacks fewer shards if this one has shard 0. A "no" takes
+     * a second, and may be only silence.
+     */
     CompletableFuture<Boolean> othersReachShard0();
 
     /** Whether a leader keeps new orders back while it checks, after a start, that no history was lost. */
