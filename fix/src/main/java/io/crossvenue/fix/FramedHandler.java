@@ -111,6 +111,10 @@ public abstract class FramedHandler implements Connection.Handler {
         return releasing;
     }
 
+    protected final int heldInputBytes() {
+        return held.bytes();
+    }
+
     /** Whether so much input is held that the socket is no longer read. */
     public final boolean heldInputFull() {
         return held.isFull();

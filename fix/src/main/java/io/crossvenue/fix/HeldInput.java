@@ -32,6 +32,10 @@ final class HeldInput {
         return reads.isEmpty();
     }
 
+    int bytes() {
+        return bytes;
+    }
+
     boolean isFull() {
         return bytes >= BYTES_MAX;
     }

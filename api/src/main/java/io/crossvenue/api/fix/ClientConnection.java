@@ -84,6 +84,10 @@ final class ClientConnection implements SessionApplication {
         return evict;
     }
 
+    long heldBytes() {
+        return session.heldBytes() + (trading == null ? 0 : (long) trading.unanswered() * SessionBudget.REQUEST_BYTES);
+    }
+
     AcceptorSession session() {
         return session;
     }

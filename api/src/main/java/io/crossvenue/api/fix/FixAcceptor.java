@@ -33,7 +33,8 @@ public final class FixAcceptor implements AutoCloseable {
         random = host.newRandom();
         ByteBudget unreadOrders = StreamBacklog.newBudget();
         threads = apiThreads.stream()
-                .map(apiThread -> new FixConnections(host, apiThread, unreadOrders))
+                .map(apiThread ->
+                        new FixConnections(host, apiThread, unreadOrders, new SessionBudget(host, apiThreads.size())))
                 .toList();
         Network network = host.network(tls);
         List<Loop> loops = apiThreads.stream().map(ApiThread::loop).toList();

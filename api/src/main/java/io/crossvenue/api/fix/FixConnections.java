@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class FixConnections implements CutOff.Listener {
     final ApiThread apiThread;
     final ByteBudget unreadOrders;
+    final SessionBudget budget;
     final SessionSaver saver;
     final LeftCancels leftCancels;
     final MassCancels massCancels;
@@ -24,16 +25,18 @@ final class FixConnections implements CutOff.Listener {
     private List<Integer> lost = List.of();
     private boolean inquiring;
 
-    FixConnections(Host host, ApiThread apiThread, ByteBudget unreadOrders) {
+    FixConnections(Host host, ApiThread apiThread, ByteBudget unreadOrders, SessionBudget budget) {
+        this.budget = budget;
         this.unreadOrders = unreadOrders;
         this.apiThread = apiThread;
         saver = new SessionSaver(apiThread);
-        leftCancels = new LeftCancels(host, apiThread.loop());
-        massCancels = new MassCancels(apiThread.front(), apiThread.loop());
+        leftCancels = new LeftCancels(host, apiThread.loop(), budget);
+        massCancels = new MassCancels(apiThread.front(), apiThread.loop(), budget);
     }
 
     void open(FixPort listening) {
         port = listening;
+        budget.watch(apiThread.loop(), clients);
         apiThread.front().onDeskChange(() -> clients.forEach(ClientConnection::checkKey));
         CutOff.watch(apiThread, this);
     }

@@ -17,12 +17,15 @@ final class LeftCancels {
     private final Host host;
     private final Repeats<TraderOnShard> repeats;
     private final Map<String, Integer> byTrader = new HashMap<>();
+    private final SessionBudget budget;
+    private int ofAll;
 
     record Cancel(ChangeRequest request, CompletableFuture<Subject> about) {}
 
     private record TraderOnShard(String trader, int shard) {}
 
-    LeftCancels(Host host, Loop loop) {
+    LeftCancels(Host host, Loop loop, SessionBudget budget) {
+        this.budget = budget;
         this.host = host;
         repeats = new Repeats<>(loop);
     }
@@ -30,10 +33,12 @@ final class LeftCancels {
     /** @param callsEnded completes once the session's calls have ended, since one may be the cancel's own order */
     @SuppressWarnings("FutureReturnValueIgnored")
     void carryOut(OrderFinder finder, Cancel cancel, CompletableFuture<?> callsEnded) {
-        if (byTrader.getOrDefault(finder.trader().name(), 0) >= PER_TRADER_MAX) {
+        int ofTrader = byTrader.getOrDefault(finder.trader().name(), 0);
+        if (ofTrader >= PER_TRADER_MAX || !budget.keepsLeftCancel(ofTrader, ofAll)) {
             host.count(FixEvent.TOO_MANY_REQUESTS);
             return;
         }
+        ofAll++;
         byTrader.merge(finder.trader().name(), 1, Integer::sum);
         callsEnded.thenCompose(unused -> cancel.about()).thenAccept(subject -> attempt(finder, cancel, subject));
     }
@@ -57,6 +62,7 @@ final class LeftCancels {
                         repeats.later(line, ClusterRequests.RETRY_NS, () -> attempt(finder, cancel, subject));
                     } else {
                         repeats.settled(line);
+                        ofAll--;
                         byTrader.computeIfPresent(finder.trader().name(), (name, n) -> n == 1 ? null : n - 1);
                     }
                 });

@@ -43,6 +43,8 @@ final class MassCancels {
     private final Front front;
     private final Repeats<String> repeats;
     private final Map<String, Integer> byTrader = new HashMap<>();
+    private final SessionBudget budget;
+    private int ofAll;
 
     /** The newest unanswered cancel of each series. It stops and bars all that the older ones do. */
     private final Map<Series, Origin> newest = new HashMap<>();
@@ -64,7 +66,8 @@ final class MassCancels {
         }
     }
 
-    MassCancels(Front front, Loop loop) {
+    MassCancels(Front front, Loop loop, SessionBudget budget) {
+        this.budget = budget;
         this.front = front;
         repeats = new Repeats<>(loop);
     }
@@ -102,6 +105,7 @@ final class MassCancels {
                 : behind;
         Pending cancel = new Pending(
                 session, request, orders, name, spared, sending.stated().source(), sending.ofMassCancel(), answered);
+        ofAll++;
         byTrader.merge(orders.trader(), 1, Integer::sum);
         // One with PossResend may be the copy of an old cancel, and then stops nothing more. A replay keeps their
         // order.
@@ -136,7 +140,7 @@ final class MassCancels {
             String why = "a shard has yet to confirm this mass cancel; your later one, " + later.id()
                     + ", covers its orders and is answered for both";
             finish(cancel, () -> cancel.session.answers().rejectMessage(own, Answers.NOT_ACCEPTED, why));
-        } else if (unanswered > OF_TRADER_MAX
+        } else if ((unanswered > OF_TRADER_MAX || !budget.keepsLeftCancel(unanswered - 1, ofAll - 1))
                 && !cancel.session.calls().tasks().session().active()) {
             cancel.session.host().count(FixEvent.TOO_MANY_REQUESTS);
             finish(cancel, () -> {});
@@ -146,6 +150,7 @@ final class MassCancels {
     }
 
     private void finish(Pending cancel, Runnable answer) {
+        ofAll--;
         byTrader.computeIfPresent(cancel.orders.trader(), (trader, count) -> count == 1 ? null : count - 1);
         repeats.settled(cancel.orders.trader());
         newest.remove(cancel.series(), cancel.request.origin());

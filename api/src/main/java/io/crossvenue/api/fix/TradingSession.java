@@ -45,6 +45,7 @@ final class TradingSession implements Front.StreamListener {
     private final StreamTurns turns;
     private final SessionRequests requests;
     private final LeftCancels leftCancels;
+    private final SessionBudget budget;
     private final @Nullable SessionLease lease;
 
     private final MassCancels massCancels;
@@ -75,6 +76,7 @@ final class TradingSession implements Front.StreamListener {
             @Nullable SessionLease lease) {
         this.lease = lease;
         leftCancels = connections.leftCancels;
+        budget = connections.budget;
         this.tasks = tasks;
         massCancels = connections.massCancels;
         senderCompId = logon.senderCompId();
@@ -181,7 +183,11 @@ final class TradingSession implements Front.StreamListener {
 
     /** Whether every request has been answered. */
     boolean idle() {
-        return requests.unfinished() == 0 && unansweredMassCancels == 0;
+        return unanswered() == 0;
+    }
+
+    int unanswered() {
+        return requests.unfinished() + unansweredMassCancels;
     }
 
     void close() {
@@ -256,7 +262,8 @@ final class TradingSession implements Front.StreamListener {
         int unfinished = requests.unfinished();
         if (request instanceof ApplicationRequest.Cancel) {
             return true;
-        } else if (unfinished < (request.origin().resent() ? REPLAYED_MAX : REQUESTS_MAX)) {
+        } else if (unfinished < (request.origin().resent() ? REPLAYED_MAX : REQUESTS_MAX)
+                && budget.hasRoomBeside(unfinished)) {
             return true;
         }
         OrderTarget target = request instanceof ApplicationRequest.NewOrder order

@@ -88,7 +88,8 @@
  *       next Logon recovers them.
  *   <li>An engine that makes no progress on a ResendRequest for 10 s is logged out.
  *   <li>Each API thread holds up to 20,000 of a trader's cancels from closed connections while they wait for a leader.
- *       Any more are left to the engine's replay.
+ *       Any more are left to the engine's replay. So are a trader's past 100, and likewise its mass cancels, once all
+ *       traders' would fill an eighth of the heap.
  *   <li>Mass cancels are never refused either. While a shard is down and over 10,000 of a trader's wait on one API
  *       thread, one that a later cancel of its connection covers gets BusinessMessageReject reason 0, which names that
  *       cancel. With 20,000 unanswered, the session's later messages wait likewise. Past 40,000, those from closed

@@ -33,7 +33,12 @@ final class Bench {
 
     /** The sessions call the front that this puts around the cluster. */
     Bench(Function<LedgerFront, Front> around) {
+        this(around, 2L << 30);
+    }
+
+    Bench(Function<LedgerFront, Front> around, long heapBytes) {
         router = world.machine("router").start();
+        router.machine().setHeapBytes(heapBytes);
         Loop loop = router.newLoop("api");
         cluster = new LedgerFront(loop);
         front = around.apply(cluster);

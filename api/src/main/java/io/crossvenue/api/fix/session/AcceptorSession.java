@@ -97,6 +97,11 @@ public final class AcceptorSession extends FixLink implements MessageSink {
         return inbound.next();
     }
 
+    /** Input that waits for its turn, and output that waits for the socket. */
+    public long heldBytes() {
+        return inbound.waitingBytes() + heldInputBytes() + backlogBytes();
+    }
+
     public TraderClock traderClock() {
         return traderClock;
     }

@@ -63,6 +63,10 @@ final class InboundQueue {
         return null;
     }
 
+    long waitingBytes() {
+        return waitingBytes;
+    }
+
     boolean hasGap() {
         return next <= highest;
     }
