@@ -67,7 +67,7 @@ class HungDiskTest {
         assertThat(cluster.status(leader).lacksMajority()).isTrue();
         assertThat(cluster.status(leader).waitingFor()).contains(ownDisk ? "the disk" : "router " + hung);
         cluster.machine(hung).disk().setSyncDelay(null);
-        cluster.world.runFor(Duration.ofSeconds(120));
+        cluster.world.runFor(Duration.ofMinutes(2));
         cluster.commit(10).awaitReady();
     }
 

@@ -1,6 +1,7 @@
 package io.crossvenue.api.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.config.Keys;
 import io.crossvenue.core.desk.Desk;
@@ -23,6 +24,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 @Timeout(60)
 class AuditFilesTest {
@@ -223,6 +226,23 @@ class AuditFilesTest {
         }
 
         assertThat(file("1970-01-02")).content().contains("start");
+    }
+
+    @Test
+    @ExpectedToFail(value = "the trail is not told of a restore", withExceptions = MultipleFailuresError.class)
+    void soDoesARunThatARestoreHasRemoved() throws Exception {
+        open(Long.MAX_VALUE).close();
+        Path file = home.resolve("audit").toFile().listFiles()[0].toPath();
+        byte[] backup = Files.readAllBytes(file);
+        try (AuditFiles later = open(Long.MAX_VALUE)) {
+            later.add(entry("any key", 1, "lost"));
+        }
+
+        Files.write(file, backup);
+        open(Long.MAX_VALUE).close();
+
+        String trail = Files.readString(file);
+        assertSoftly(promise -> promise.assertThat(trail).contains("gap"));
     }
 
     private AuditFiles open(long freeBytes) {

@@ -1,6 +1,7 @@
 package io.crossvenue.api.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.config.Keys;
 import io.crossvenue.core.desk.Desk;
@@ -16,6 +17,8 @@ import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 class KeyScrubberTest {
     private static final String SHORT = "the-trading-desks-key";
@@ -109,6 +112,15 @@ class KeyScrubberTest {
             assertThat(keys.scrub('"' + key.replace("\\", "\\\\").replace("\"", "\\\"") + '"', desk))
                     .isEqualTo("\"[a key]\"");
         }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "only whole words are tried against the desk's hashes",
+            withExceptions = MultipleFailuresError.class)
+    void anUnusedKeyIsHiddenInsideALongerWord() {
+        assertSoftly(promise ->
+                promise.assertThat(keys.scrub("a" + SHORT + "z", DESK)).doesNotContain(SHORT));
     }
 
     private WeakReference<String> useACopyOf(String key) {

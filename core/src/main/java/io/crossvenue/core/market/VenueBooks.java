@@ -81,7 +81,7 @@ public final class VenueBooks {
         reset(key, state, false);
     }
 
-    /** @param paused the market is open, but its venue has halted it alone */
+    /** A paused market is open, but its venue has halted it alone. */
     public void reset(int key, Book.State state, boolean paused) {
         Book book = book(key);
         if (book != null) {
