@@ -13,6 +13,7 @@ These are one run each, with seed 2, on five cores of a crowded machine whose sp
 |---|--:|--:|--:|--:|
 | Before | 20,000 | 2.9 | 35 | 38 |
 | The load's copies bounded | 20,000 | 2.4 | 23 | 26 |
+| All three fixes | 20,000 | 2.7 | 38 | 37 |
 | Before | 12,000 | 3.3 | 33 | 38 |
 | All three fixes | 12,000 | 2.5 | 29 | 29 |
 | All three, with `--frugal` | 8,000 | 2.4 | 16 | 14 |
@@ -25,7 +26,7 @@ So most of the 42 s was the flood itself. Three things fed it.
 | Copies of settled orders filled a front's window, and their answers never widened it. Each refusal renewed the flood, for as long as copies came. | A quick answer that makes no order widens a window that is in use. | `ThrottleTest.repeatsOfSettledOrdersDoNotKeepNewOnesOutOnceTheFloodHasPassed` |
 | The leader queued a copy of a dismissed order as a new one, counted it towards a flood and its trader's rate, and planned it. | It is refused at once. | `FloodTest.copiesOfADismissedOrderAreNoFloodAndUseUpNoRate` |
 
-**Cost.** More copies reach the leader, until their answers take 300 ms.
+**Cost.** More copies reach the leader, until their answers take 300 ms. So do more of the flood's orders: 25,281 against 17,688 at the full rate. That may be why that run was longer, and had two children fill up to 0.3 s late. Single runs cannot tell it from the machine's noise.
 
 ## What is left
 
