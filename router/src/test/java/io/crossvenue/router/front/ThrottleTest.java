@@ -1,6 +1,7 @@
 package io.crossvenue.router.front;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.Time;
 import java.util.ArrayDeque;
@@ -15,6 +16,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 class ThrottleTest {
     private final Throttle throttle = new Throttle(0, 1);
@@ -149,6 +152,29 @@ class ThrottleTest {
         }
 
         assertThat(lastRefusalMillis).isLessThan(3_000);
+    }
+
+    /** The flooders' queues deliver 10,000 orders a second, and the steady trader sends 20. */
+    @Test
+    @ExpectedToFail(
+            value = "a steady trader counts as much as one whose queue is draining",
+            withExceptions = MultipleFailuresError.class)
+    void aSteadyTraderIsNotRefusedWhileFloodersQueuesDrain() {
+        Random random = new Random(1);
+        throttle.shed(0, 0);
+        List<Long> refusedAtMillis = new ArrayList<>();
+        for (long millis = 0; millis < 20_000; millis += 50) {
+            int unanswered = 0;
+            for (int order = 0; order < 500; order++) {
+                unanswered +=
+                        throttle.admits("flooder" + random.nextInt(600), unanswered, millis * Time.MILLIS) ? 1 : 0;
+            }
+            if (!throttle.admits("steady", unanswered, millis * Time.MILLIS)) {
+                refusedAtMillis.add(millis);
+            }
+        }
+
+        assertSoftly(promise -> promise.assertThat(refusedAtMillis).allMatch(millis -> millis < 10_000));
     }
 
     @Test
