@@ -84,7 +84,9 @@ class LongLifeTest {
     void anOrderThatChasesOffersWhichAreNeverThereSlowsDownAndGoesOn() {
         long order = chaseFor(3_600);
         assertThat(shard.b.orders).hasSizeBetween(2_600, 3_700);
-        assertThat(shard.ledger.alerts()).isEmpty();
+        assertThat(shard.ledger.alerts())
+                .singleElement()
+                .matches(alert -> alert.text().contains("that its feed shows"));
 
         for (int before = shard.b.orders.size(), tenths = 0; tenths < 20 && shard.b.orders.size() == before; tenths++) {
             shard.waitMillis(100);
