@@ -45,6 +45,7 @@ These come from reading, unless they say otherwise.
 - A retired total with `uncosted` above 0 can count the profit of a bust from before the upgrade twice.
 - A retired contract can be adjusted, but not resolved. Adding a venue may turn a resolved contract back to `closed`.
 - With no stated position, `--book` takes a purchase and a sale that were repaired by hand at one size and price for a transfer, and books their fees again.
+- `--book` books a lost fill that has been busted, if the record is from before the bust. Lists of children count busted fills.
 - `reconcile` can compare only the total of carried sizes, so it accepts venues that state 0 where those net to 0. That was shown.
 - Offsetting positions from before 0.5.0 vanish, and `Closable.byVenue` omits strays. Either could let a close pass zero.
 - A venue whose carried size was placed only by ordinary adjustments drops corrections if those sum to 0.
@@ -60,7 +61,6 @@ These come from reading, unless they say otherwise.
 - Seen once: `positions` printed 12000000.25 as `1.200000025E7`.
 - While five traders filled the streams' budget, a sixth's resume was closed with 4429 in 4 tries of 26.
 - A refusal's `detail` may show the first 64 characters of a long key in the trail.
-- A sheet with one venue's column may drop the other venues of a contract that has no symbols.
 
 **Venues and prices**
 
