@@ -14,6 +14,8 @@ These are one run each, with seed 2, on five cores of a crowded machine whose sp
 | Before | 20,000 | 2.9 | 35 | 38 |
 | The load's copies bounded | 20,000 | 2.4 | 23 | 26 |
 | All three fixes | 20,000 | 2.7 | 38 | 37 |
+| Later, without the wider window | 20,000 | 2.8 | 35 | 38 |
+| Later, with it | 20,000 | 2.6 | 32 | 32 |
 | Before | 12,000 | 3.3 | 33 | 38 |
 | All three fixes | 12,000 | 2.5 | 29 | 29 |
 | All three, with `--frugal` | 8,000 | 2.4 | 16 | 14 |
@@ -26,7 +28,7 @@ So most of the 42 s was the flood itself. Three things fed it.
 | Copies of settled orders filled a front's window, and their answers never widened it. Each refusal renewed the flood, for as long as copies came. | A quick answer that makes no order widens a window that is in use. | `ThrottleTest.repeatsOfSettledOrdersDoNotKeepNewOnesOutOnceTheFloodHasPassed` |
 | The leader queued a copy of a dismissed order as a new one, counted it towards a flood and its trader's rate, and planned it. | It is refused at once. | `FloodTest.copiesOfADismissedOrderAreNoFloodAndUseUpNoRate` |
 
-**Cost.** More copies reach the leader, until their answers take 300 ms. So do more of the flood's orders: 25,281 against 17,688 at the full rate. That may be why that run was longer, and had two children fill up to 0.3 s late. Single runs cannot tell it from the machine's noise.
+**Cost.** More copies reach the leader, until their answers take 300 ms. The two later runs took as many orders, 25,273 and 25,076.
 
 ## What is left
 
@@ -35,3 +37,5 @@ In the first run, 98% of the late refusals fell on two traders who send 15 to 18
 - **Letting each trader keep its rate from before the flood** would spare them. It was not built, since it changes the promise of who is refused first.
 - **Having the load withdraw its stale copies** would shorten the run. It was not done, since it makes the test kinder and no router better.
 - **Cheaper refusals** only move the rate at which the clients' queues grow.
+
+Three of the eight runs, one of them before the fixes, also refused one amendment as `held-up`. In one run with the fixes, two children filled up to 0.3 s after their expiry.
