@@ -17,8 +17,17 @@ Orders and mass cancels were dated by their arrival, narrowed by the engine's cl
 
 The leader applies the last rule to HTTP too. A lease's renewal still goes by its arrival, but one from an earlier Logon is refused.
 
-An order keeps only the start of its span. So one whose date is vague can be ended by a held-up cancel that in truth came first, just as it would have been refused had that cancel been saved before it.
-`RandomEnginesTest` showed this in 40 of 1,505 seeds while it judged by true times, and in none once it counted from the order's span.
+An order with a vague date [keeps its whole span](bugs/vague-order-ended-by-an-earlier-cancel.md). At first it kept only the start, and held-up cancels ended later orders in 40 of 1,505 seeds of `RandomEnginesTest`.
+
+## Numbers before clocks
+
+A replay keeps each message's MsgSeqNum, so that orders an engine's orders and mass cancels across connections. Numbers compare only within one **numbering**, which ends at a reset or when the engine is seen to have lost numbers.
+Using the number only to break ties of the clock would have needed no numbering, but a clock that is set back would then reorder a replay.
+
+Clocks still count in two places:
+
+- A copy with PossResend has a new number, so it goes by its TransactTime. A tie counts against the order.
+- A standby, or an engine that lost the end of its store, can use numbers twice unnoticed. So across Logons, a higher number saves an original order only if its SendingTime is no earlier than the cancel's.
 
 ## What a second tester found
 
