@@ -22,12 +22,12 @@ An order with a vague date [keeps its whole span](bugs/vague-order-ended-by-an-e
 ## Numbers before clocks
 
 A replay keeps each message's MsgSeqNum, so that orders an engine's orders and mass cancels across connections. Numbers compare only within one **numbering**, which ends at a reset or when the engine is seen to have lost numbers.
-Using the number only to break ties of the clock would have needed no numbering, but a clock that is set back would then reorder a replay.
+The first version trusted a replay's number whatever its time. A model-run tester [broke that](bugs/standbys-numbers-misorder-a-replay.md).
 
 Clocks still count in two places:
 
 - A copy with PossResend has a new number, so it goes by its TransactTime. A tie counts against the order.
-- A standby, or an engine that lost the end of its store, can use numbers twice unnoticed. So across Logons, a higher number saves an original order only if its SendingTime is no earlier than the cancel's.
+- A standby, or an engine that lost the end of its store, can use numbers twice unnoticed. So numbers count only where the SendingTimes do not contradict them. A clock that is set back between two replayed requests can therefore still misorder them.
 
 ## What a second tester found
 

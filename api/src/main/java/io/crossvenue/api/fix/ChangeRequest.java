@@ -12,6 +12,7 @@ import io.crossvenue.core.order.FixOrigin;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderStep;
 import io.crossvenue.router.call.LastWord;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -44,8 +45,9 @@ record ChangeRequest(SessionContext sessionContext, ApplicationRequest.Change me
         }
         FixOrigin entry = order.submitted().options().fix();
         return (entry != null && entry.follows(sessionContext.finder().epoch().logon()))
-                || heldUpPastItsNaming(order)
-                || (origin.replayed() && (sessionContext.checkpoints().refused(origin.sequence()) || precedes(order)));
+                || (origin.replayed()
+                        ? sessionContext.checkpoints().refused(origin.sequence()) || precedes(order)
+                        : heldUpPastItsNaming(order));
     }
 
     /**
@@ -59,12 +61,24 @@ record ChangeRequest(SessionContext sessionContext, ApplicationRequest.Change me
     /** An engine's own orders go by its Logons, and not by its clock. */
     private boolean heldUpPastItsNaming(Order order) {
         FixOrigin entry = order.submitted().options().fix();
+        boolean firstName = order.key().clientOrderId().equals(message.target().clOrdId());
+        boolean cancel = message instanceof ApplicationRequest.Cancel;
         long sentMicros = sending.earliestButForTicks();
-        return !(entry != null
-                        && entry.precedes(sessionContext.finder().epoch().logon())
-                        && order.key().clientOrderId().equals(message.target().clOrdId()))
-                && sessionContext.front().clockMicros() - sentMicros > TraderClock.LATE_MICROS
-                && sentMicros + LastWord.RESOLUTION_MICROS < namedByAnotherMicros(order);
+        if ((firstName
+                        && entry != null
+                        && entry.precedes(sessionContext.finder().epoch().logon()))
+                || (cancel && sending.clockSeemsSetBack())
+                || sessionContext.front().clockMicros() - sentMicros <= TraderClock.LATE_MICROS) {
+            return false;
+        }
+        // The name may have waited to be saved, too. A cancel gets the benefit of any doubt about that.
+        ChangeDate naming = firstName
+                ? Objects.requireNonNullElse(order.vagueDate(), ChangeDate.at(order.decidedAtMicros()))
+                : order.amendedAt();
+        long namingMicros = naming.equals(ChangeDate.NONE)
+                ? Long.MAX_VALUE
+                : cancel ? naming.earliestMicros() : naming.latestMicros();
+        return sentMicros + LastWord.RESOLUTION_MICROS < Math.min(namingMicros, namedByAnotherMicros(order));
     }
 
     /** When the order got the name that this request uses. It is 0 if this connection gave that, or if it is the OrderID. */

@@ -55,12 +55,14 @@ final class RequestDates {
         private final boolean copy;
 
         private final boolean old;
+        private final boolean setBack;
 
         private Sending(Origin request, ChangeDate arrived) {
             this.arrived = arrived;
             sentMicros = request.decidedMicros();
             boolean backdated = sentMicros < request.firstSentMicros();
             copy = backdated || request.replayed();
+            setBack = clock.staysBehind(arrived.latestMicros());
             old = firstNewMicros == 0 || (backdated && sentMicros < firstNewMicros);
             stated = span(clock.earliestAt(sentMicros), clock.latestAt(sentMicros));
         }
@@ -68,6 +70,11 @@ final class RequestDates {
         /** By the trader's clock alone. */
         ChangeDate stated() {
             return stated;
+        }
+
+        /** Whether the messages before it had seemed old for longer than one hold-up explains. */
+        boolean clockSeemsSetBack() {
+            return setBack;
         }
 
         /** The start of that date, if a coarse clock was about to move on. */
@@ -122,8 +129,8 @@ final class RequestDates {
             if (latestMicros + LATE_MICROS < stated.earliestMicros()) {
                 return stated;
             }
-            boolean setBack = earliestMicros > stated.latestMicros();
-            return span(setBack ? 0 : Math.min(earliestMicros, latestMicros), latestMicros)
+            boolean wasSet = earliestMicros > stated.latestMicros();
+            return span(wasSet ? 0 : Math.min(earliestMicros, latestMicros), latestMicros)
                     .noEarlierThan(stated.earliestMicros());
         }
 

@@ -4,6 +4,9 @@ import static io.crossvenue.api.fix.Bench.BUY_100;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderOptions;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
 
@@ -15,16 +18,7 @@ class HeldChangeTest {
     @CartesianTest
     void whicheverEngineSentThat(
             @Values(strings = {"F", "G"}) String type, @Values(strings = {"main", "backup"}) String engine) {
-        checkSpared(type, engine);
-    }
 
-    @CartesianTest
-    void norIfItsClockHadJumpedAhead(@Values(strings = {"F", "G"}) String type) {
-        main.clockOffsetSec = 20;
-        checkSpared(type, "main");
-    }
-
-    private void checkSpared(String type, String engine) {
         main.holdUp();
         main.send("D", "11=a|" + BUY_100);
         main.send(type, "11=change|41=a|" + BUY_100.replace("38=100", "38=500"));
@@ -36,6 +30,84 @@ class HeldChangeTest {
         main.letThrough();
         bench.pass(3);
 
+        assertSpared();
+    }
+
+    @CartesianTest
+    void norIfItsClockJumpedAheadWhileItsRouterStalled(
+            @Values(strings = {"F", "G"}) String type, @Values(booleans = {false, true}) boolean logsOnAgain) {
+        main.send("D", "11=first|" + BUY_100);
+        bench.router.pauseFor(Duration.ofSeconds(3));
+        main.clockOffsetSec = 20;
+        main.send(type, "11=change|41=a|" + BUY_100.replace("38=100", "38=500"));
+        if (logsOnAgain) {
+            bench.logOn("alice", "main", "");
+        }
+        bench.pass(2);
+
+        bench.cluster.enter("a", bench.cluster.named("first").terms().with(OrderOptions.NONE));
+        bench.pass(4);
+
+        assertSpared();
+    }
+
+    @Test
+    void butACancelEndsAnEarlierOrderThatWasSavedAfterItWasSent() {
+        RawTrader backup = bench.logOn("alice", "backup", "");
+        main.holdUp();
+        backup.holdUp();
+        main.send("D", "11=a|" + BUY_100);
+        bench.pass(1);
+        backup.send("F", "11=c|41=a|55=RAIN|54=1");
+        bench.pass(1);
+
+        main.letThrough();
+        bench.settle();
+        backup.letThrough();
+        bench.pass(1);
+
+        assertThat(bench.cluster.named("a").stop()).isNotNull();
+    }
+
+    @Test
+    void andItsReplayEndsOneWhoseReplacementWasSavedLate() {
+        main.send("D", "11=a|" + BUY_100);
+        main.answersTestRequests = false;
+        main.holdUp();
+        main.send("G", "11=r|41=a|" + BUY_100.replace("38=100", "38=50"));
+        String sent = main.time(0);
+        long lost = main.nextOut;
+        bench.pass(1);
+        main.letThrough();
+        bench.pass(1);
+        main.hangUp();
+        assertThat(bench.cluster.named("a").amendments()).hasSize(1);
+
+        RawTrader again = bench.connect("main");
+        again.nextOut = lost + 1;
+        again.send("A", "98=0|108=30|789=2|553=alice|554=alice-key-for-tests");
+        again.answersTestRequests = false;
+        again.nextOut = 1;
+        again.queue("4", "43=Y|123=Y|36=" + lost);
+        again.nextOut = lost;
+        again.send("F", "43=Y|122=" + sent + "|11=c|41=r|55=RAIN|54=1");
+
+        assertThat(bench.cluster.named("a").stop()).isNotNull();
+    }
+
+    @Test
+    void andAClockThatWasSetBackStopsNoCancel() {
+        main.clockOffsetSec = -5;
+        main.send("0", "");
+        bench.logOn("alice", "backup", "").send("D", "11=a|" + BUY_100);
+        bench.pass(1);
+
+        main.send("F", "11=c|41=a|55=RAIN|54=1");
+
+        assertThat(bench.cluster.named("a").stop()).isNotNull();
+    }
+
+    private void assertSpared() {
         Order later = bench.cluster.named("a");
         assertThat(later.stop()).isNull();
         assertThat(later.amendments()).isEmpty();

@@ -2,6 +2,7 @@ package io.crossvenue.api.fix;
 
 import static io.crossvenue.api.fix.Bench.BUY_100;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.cancel.OrderSelection;
@@ -16,7 +17,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
+import org.opentest4j.MultipleFailuresError;
 
 /** A mass cancel ends or bars the orders that came before it and no later ones, whichever of them is held up. */
 class MassCancelOrderTest {
@@ -263,6 +266,53 @@ class MassCancelOrderTest {
 
         assertThat(open()).containsExactly("after");
         assertThat(engine.heard(35, 531)).contains("35=r 531=7");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aStandbysLowNumbersDoNotPutItBeforeAnEarlierReplay(boolean cancelIsReplayed) {
+        String time = other.time(0);
+        bench.pass(2);
+        RawTrader standby = bench.logOn("alice");
+        if (cancelIsReplayed) {
+            standby.send("D", "11=later|" + BUY_100);
+        } else {
+            cancelAll(standby, "later");
+        }
+        standby.hangUp();
+
+        RawTrader engine = bench.connect("alice");
+        engine.answersTestRequests = false;
+        engine.nextOut = 24;
+        engine.send("A", "98=0|108=30|789=2|554=alice-key-for-tests");
+        engine.nextOut = 1;
+        engine.queue("4", "43=Y|123=Y|36=23");
+        engine.nextOut = 23;
+        engine.send(
+                cancelIsReplayed ? "q" : "D",
+                "43=Y|122=" + time + "|11=old|60=" + time + "|" + (cancelIsReplayed ? "530=7" : BUY_100));
+
+        assertThat(engine.heard(11)).contains("11=old");
+        assertThat(open()).isEqualTo(cancelIsReplayed ? List.of("later") : List.of());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a copy's TransactTime in whole seconds counts as the end of that second",
+            withExceptions = MultipleFailuresError.class)
+    void aCopyInWholeSecondsSparesAnotherSendersLaterOrder() {
+        RawTrader engine = bench.logOn("alice");
+        engine.wholeSeconds = true;
+        String time = engine.time(0);
+        engine.wholeSeconds = false;
+        pause();
+        other.send("D", "11=later|" + BUY_100);
+        bench.pass(3);
+
+        engine.send("q", "97=Y|11=q|530=7|60=" + time);
+
+        assertThat(engine.heard(35)).contains("35=r");
+        assertSoftly(promise -> promise.assertThat(open()).containsExactly("later"));
     }
 
     @Test

@@ -46,12 +46,10 @@ public final class CancelAllBars {
         }
 
         private boolean isFollowedBy(@Nullable FixOrigin order) {
-            if (order == null || order.number() == null || name.sent == null) {
-                return false;
-            }
-            return order.token() == 0
-                    ? order.number().isAbove(name.sent.number())
-                    : order.number().isAboveAndNoOlderThan(name.sent.number());
+            return order != null
+                    && order.number() != null
+                    && name.sent != null
+                    && order.number().isAbove(name.sent.number());
         }
 
         /** The attempts of one request share a source and a place in it, even where their times differ. */

@@ -18,8 +18,6 @@ public record EngineTime(long engine, long micros, @Nullable MessageNumber numbe
 
     /** Two engines' clocks say nothing of each other. */
     boolean isNoLaterThan(@Nullable EngineTime other) {
-        return other != null
-                && engine == other.engine
-                && (micros <= other.micros || (number != null && number.isBelow(other.number)));
+        return other != null && engine == other.engine && micros <= other.micros;
     }
 }

@@ -85,7 +85,7 @@ public record MassCancel(
     public boolean selectsFromBefore(Order order, long micros) {
         FixOrigin entry = order.submitted().options().fix();
         boolean numberedAfter =
-                entry != null && entry.number() != null && entry.number().isAboveAndNoOlderThan(number());
+                entry != null && entry.number() != null && entry.number().isAbove(number());
         return selects(order) && !numberedAfter && earliestMicros(order) < micros;
     }
 
@@ -121,8 +121,7 @@ public record MassCancel(
             return Place.AFTER;
         } else if ((!resent && entry.precedes(logon)) || (own != null && own.isBelow(number()))) {
             return Place.BEFORE;
-        } else if (own != null
-                && (entry.precedes(logon) ? own.isAboveAndNoOlderThan(number()) : own.isAbove(number()))) {
+        } else if (own != null && own.isAbove(number())) {
             return Place.AFTER;
         }
         // A copy with no number is timed by its TransactTime, so only then does the order's count.

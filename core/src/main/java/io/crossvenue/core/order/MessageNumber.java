@@ -9,16 +9,15 @@ import org.jspecify.annotations.Nullable;
  * @param sentMicros by the engine's clock
  */
 public record MessageNumber(long numbering, long sequence, long sentMicros) {
+    /** A standby may use the same numbers unnoticed, so they count only where the times do not contradict them. */
     public boolean isBelow(@Nullable MessageNumber other) {
-        return other != null && numbering == other.numbering && sequence < other.sequence;
+        return other != null
+                && numbering == other.numbering
+                && sequence < other.sequence
+                && sentMicros <= other.sentMicros;
     }
 
     public boolean isAbove(@Nullable MessageNumber other) {
         return other != null && other.isBelow(this);
-    }
-
-    /** For where numbers may have been used twice unnoticed: by a standby, or by an engine that has lost the end of its store. */
-    public boolean isAboveAndNoOlderThan(@Nullable MessageNumber other) {
-        return other != null && isAbove(other) && sentMicros >= other.sentMicros;
     }
 }

@@ -26,6 +26,7 @@ import io.crossvenue.router.front.PartlySaved;
 import io.crossvenue.router.shard.leader.CancelAllHandler;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongFunction;
@@ -219,6 +220,29 @@ class CancelAllTest {
         routers.runFor(1_000);
 
         assertThat(open()).containsExactly("in doubt");
+    }
+
+    @Test
+    void anOrderWithAVagueDateGoesOnlyIfItSurelyCameFirst() {
+        long stalled = nowMicros();
+        routers.runFor(1_500);
+        long woke = nowMicros();
+        Map.of(
+                        "earlier",
+                        Timing.arrived(stalled, stalled + 400_000, 2, 1),
+                        "in doubt",
+                        Timing.arrived(stalled, woke, 2, 2),
+                        "ahead on its connection",
+                        Timing.arrived(stalled, woke, 1, 1),
+                        "behind on its connection",
+                        Timing.arrived(stalled, woke, 1, 3))
+                .forEach((id, timing) -> routers.ask(front -> front.submit(key(id), RESTING, timing)));
+        Timing held = Timing.arrived(stalled + 500_000, stalled + 500_000, 1, 2);
+
+        assertThat(code(front -> front.cancelAll(ALL, held))).isEqualTo(RefusalCode.HELD_UP);
+
+        routers.runFor(1_000);
+        assertThat(open()).containsExactlyInAnyOrder("in doubt", "behind on its connection");
     }
 
     @Test

@@ -4,6 +4,7 @@ import static io.crossvenue.lab.history.Routers.ANN;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.core.Refusal.Kind;
+import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.DeskRepair;
@@ -11,6 +12,10 @@ import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.OrderRef;
+import io.crossvenue.core.order.Outcome;
+import io.crossvenue.core.order.Side;
+import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.order.TimeInForce;
 import io.crossvenue.router.call.Timing;
 import io.crossvenue.router.front.Front;
 import io.crossvenue.venue.config.VenueEvent;
@@ -47,6 +52,22 @@ class LastWordTest {
                 .as("a copy with a new date")
                 .isEqualTo(Kind.CONFLICT);
         assertThat(size()).isEqualTo(200_00);
+    }
+
+    @Test
+    void anAmendmentBelowWhatHasFilledLeavesItsIdFree() {
+        routers.offerAt("0.30");
+        Terms large = new Terms(Side.BUY, Outcome.YES, 5_000_000_00, 4_000, TimeInForce.GTC, 0);
+        routers.ask(front -> front.submit(Routers.key("quote"), large));
+        routers.runFor(2_000);
+        long version = routers.order("quote").version();
+
+        assertThat(routers.refused(amend(quick, "a", 1, null)).code()).isEqualTo(RefusalCode.BELOW_FILLED);
+
+        assertThat(routers.order("quote").version()).isEqualTo(version);
+        routers.result(amend(quick, "a", 4_000_000, null));
+        routers.runFor(1_000);
+        assertThat(size()).isEqualTo(4_000_000_00);
     }
 
     @Test

@@ -138,7 +138,8 @@ public record LastWord(Timing timing, long nowMicros) {
      */
     public boolean bindsEveryCopy(Refusal refusal) {
         return refusal.kind() == Kind.OVERTAKEN
-                || refusal.kind() == Kind.CONFLICT
+                || (refusal.kind() == Kind.CONFLICT
+                        && (refusal.code() != RefusalCode.BELOW_FILLED || timing.epoch() != null))
                 || (refusal.kind() == Kind.NOT_ALLOWED && timing.epoch() != null);
     }
 
