@@ -46,6 +46,7 @@ public final class Storage {
     private final Map<Path, Content> syncedFiles = new TreeMap<>();
     private final List<Change> unsynced = new ArrayList<>();
     private @Nullable Delay slowSync;
+    private long hungUntilNs = Long.MIN_VALUE;
 
     Storage(World world, boolean inMemory) {
         this.world = world;
@@ -121,7 +122,7 @@ public final class Storage {
 
     /** Whether it is full or failing, or has been slowed. */
     public boolean impaired() {
-        return full || failing || slowSync != null;
+        return full || failing || slowSync != null || world.nowNs() < hungUntilNs;
     }
 
     /** While the disk is full, no file can be created or grow. */
@@ -139,8 +140,16 @@ public final class Storage {
         slowSync = delay;
     }
 
+    /** No sync returns before this time has passed. */
+    public void hangFor(long ns) {
+        hungUntilNs = world.nowNs() + ns;
+    }
+
     void blockForSync() {
         if (world.running != null && !inMemory) {
+            if (world.nowNs() < hungUntilNs) {
+                world.running.block(hungUntilNs - world.nowNs());
+            }
             world.running.block(Objects.requireNonNullElse(slowSync, world.conditions.sync())
                     .drawNs(world.random));
         }

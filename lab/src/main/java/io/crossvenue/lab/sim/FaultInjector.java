@@ -1,6 +1,7 @@
 package io.crossvenue.lab.sim;
 
 import io.crossvenue.lab.scenario.Scenario;
+import io.crossvenue.venue.random.Streams;
 import io.crossvenue.virtual.Delay;
 import io.crossvenue.virtual.Machine;
 import io.crossvenue.virtual.Step;
@@ -10,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.BiPredicate;
@@ -32,6 +34,7 @@ final class FaultInjector {
     private final SimCluster cluster;
     private final Consumer<String> story;
     private final RandomGenerator random;
+    private final RandomGenerator hangs;
     private final MarketTrouble market;
     private final long startNs;
     private final long endNs;
@@ -42,13 +45,15 @@ final class FaultInjector {
         this.cluster = cluster;
         this.story = story;
         random = world.newRandom();
+        hangs = Streams.of(scenario.seed(), "hung disk");
         this.market = market;
         startNs = world.nowNs();
         endNs = startNs + scenario.endMicros() * 1_000;
     }
 
     void start() {
-        List<Trouble> kinds = Stream.generate(() -> any(List.of(Trouble.values())))
+        List<Trouble> kinds = Stream.generate(
+                        () -> any(List.copyOf(EnumSet.complementOf(EnumSet.of(Trouble.HUNG_DISK)))))
                 .limit(random.nextInt(1, 8))
                 .toList();
         long spanNs = endNs - startNs;
@@ -62,6 +67,18 @@ final class FaultInjector {
                 world.schedule(atNs, prepare(kind));
             }
         }
+        if (hangs.nextInt(5) == 0) {
+            world.schedule(hangs.nextLong(spanNs / 10, spanNs), prepare(Trouble.HUNG_DISK));
+        }
+    }
+
+    private void hangADisk() {
+        SimRouter router = hangs.nextBoolean()
+                ? cluster.leader(hangs.nextInt(cluster.membership().shards()))
+                : cluster.routers.get(hangs.nextInt(cluster.routers.size()));
+        long forNs = Math.min(hangs.nextLong(2_000, 12_000) * MILLIS, endNs - world.nowNs());
+        tell(Trouble.HUNG_DISK, router.machine() + " for " + forNs / MILLIS + " ms");
+        router.machine().disk().hangFor(forNs);
     }
 
     private Runnable prepare(Trouble kind) {
@@ -96,6 +113,7 @@ final class FaultInjector {
             case HANDOVER -> () -> strike(kind, cluster.leader(shard), this::handOver);
             case SLOW_DISK -> () -> strike(kind, victim.get(), this::slowDisk);
             case FULL_DISK -> () -> strike(kind, victim.get(), FaultInjector::fillDisk);
+            case HUNG_DISK -> this::hangADisk;
             case OLD_DISK -> oldDisk(someone);
             case EMPTY_DISK -> () -> tamper(kind, victim.get(), Storage::erase);
             case DAMAGED_LOG -> () -> tamper(kind, victim.get(), this::damageLog);

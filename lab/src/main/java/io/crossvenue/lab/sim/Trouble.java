@@ -25,5 +25,7 @@ enum Trouble {
     DAMAGED_LOG,
     DAMAGED_ARCHIVE,
     VENUE_EVENT,
-    KILL_SWITCH
+    KILL_SWITCH,
+    /** It is drawn apart from the others, so that each seed keeps those. */
+    HUNG_DISK
 }
