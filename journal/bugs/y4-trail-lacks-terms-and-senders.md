@@ -8,6 +8,6 @@
 
 **Fix.** A refused change's body is read first. A line whose key cannot be checked waits for a desk, for up to five minutes and 1 MiB for each call on each thread. History names each row's keys and limits.
 
-**Cost.** Such a line comes late. If no desk comes, it has the key's id and the call's name, but none of the client's words.
+**Cost.** Such a request has two lines: an `http-unchecked` one at once, and the whole one later. A second tester showed that a crash otherwise lost it, and that the first fix kept the terms of callers with no valid key.
 
 **Test.** `AuditedRequestTest`.

@@ -50,6 +50,7 @@ const HOLDS = {
   "not-listed": "no venue that it may use knows this contract's symbol",
   "no-venue": "its venues are out of reach, or switched off",
   "venues-halted": "its venues are halted",
+  "awaits-renewal": "its lease must be renewed first",
   "possible-pull": "a router that is away may have pulled the desk's children",
   "clocks-disagree": "withdrawn while the routers' clocks disagree on whether it has expired",
   expiring: "withdrawn ahead of its expiry, when too many orders expire to cancel at once",

@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 final class RequestRecords {
     private static final HttpAnswer UNANSWERED =
             new Problem(RefusalCode.OUTCOME_UNKNOWN, "the router stopped before it answered").answer();
+    private static final String HTTP = "http";
     private static final long LOOK_EVERY_NS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final int LOOKS_MAX = 1_200;
 
@@ -42,7 +43,7 @@ final class RequestRecords {
         private final Desk deskOnArrival;
 
         private final Consumer<AuditEntry> finish;
-        private volatile HttpAnswer answer = UNANSWERED;
+        private HttpAnswer answer = UNANSWERED;
 
         Open(String method, String uri, byte[] body, long arrivedNs, Desk desk, String keyHash, ConnectionWatch from) {
             this.method = method;
@@ -53,50 +54,47 @@ final class RequestRecords {
             address = from.address();
             this.keyHash = keyHash;
             deskOnArrival = desk;
-            AuditEntry unanswered = entry(desk);
-            finish = apiThread
-                    .audit()
-                    .open(unanswered.with(
-                            unanswered.bytes(), (out, scrub) -> details(desk).write(out, scrub)));
+            finish = apiThread.audit().open(entry(HTTP, desk));
         }
 
         void answered(HttpAnswer given) {
             answer = given;
-            AuditEntry entry = entry(deskOnArrival);
+            AuditEntry entry = entry(HTTP, deskOnArrival);
             int bytes =
                     uri.length() + body.length + usedKey.length() + given.body().length();
-            boolean unchecked = deskOnArrival.revision() == 0 || (!entry.knowsKey() && given.status() == 503);
+            boolean unchecked = !entry.knowsKey() && (deskOnArrival.revision() == 0 || given.status() == 503);
+            finish.accept(unchecked ? entry("http-unchecked", deskOnArrival) : entry);
             if (unchecked && waitingBytes + bytes <= WAITING_BYTES_MAX) {
                 waitingBytes += bytes;
                 awaitDesk(bytes, LOOKS_MAX);
-            } else {
-                finish.accept(entry);
             }
         }
 
         private void awaitDesk(int bytes, int looksLeft) {
-            AuditEntry entry = entry(apiThread.front().desk());
+            AuditEntry entry = entry(HTTP, apiThread.front().desk());
             boolean checked = entry.desk().revision() > 0
                     && (entry.knowsKey() || apiThread.front().ready());
-            // What the rescue key does is written at once, since the outage that it is for may end in a crash.
-            if (checked || looksLeft == 0 || keyHash.equals(AuditEntry.RESCUE_KEY)) {
+            if (checked) {
+                apiThread.audit().add(entry);
+            }
+            if (checked || looksLeft == 0) {
                 waitingBytes -= bytes;
-                finish.accept(entry);
             } else {
                 apiThread.loop().schedule(LOOK_EVERY_NS, () -> awaitDesk(bytes, looksLeft - 1));
             }
         }
 
-        private AuditEntry entry(Desk desk) {
+        private AuditEntry entry(String event, Desk desk) {
             AuditedRequest details = details(desk);
-            return new AuditEntry(arrivedMicros, "http", desk, keyHash, usedKey, address, details.bytes(), details);
+            return new AuditEntry(arrivedMicros, event, desk, keyHash, usedKey, address, details.bytes(), details);
         }
 
         /** With no desk, nobody can tell which words are keys, so none of the client's are kept. */
         private AuditedRequest details(Desk desk) {
-            return desk.revision() == 0 && !keyHash.equals(AuditEntry.RESCUE_KEY)
+            boolean valid = desk.traderWithKeyHash(keyHash) != null || keyHash.equals(AuditEntry.RESCUE_KEY);
+            return desk.revision() == 0 && !valid
                     ? new AuditedRequest(method, operationId, new byte[0], answer, false)
-                    : new AuditedRequest(method, uri, body, answer, keepsDetail);
+                    : new AuditedRequest(method, uri, valid ? body : new byte[0], answer, keepsDetail);
         }
     }
 }

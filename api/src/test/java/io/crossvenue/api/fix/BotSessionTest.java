@@ -294,7 +294,7 @@ class BotSessionTest {
 
         for (int stall = 0; stall < 4; stall++) {
             bench.router.pause();
-            bench.world.runFor(Duration.ofMillis(1_000));
+            bench.world.runFor(Duration.ofSeconds(1));
             long sentMicros = bench.world.wallMicros();
             engine.send("0", "");
             bench.world.runFor(Duration.ofMillis(300));

@@ -187,6 +187,16 @@ class AuditedRequestTest {
         }
     }
 
+    @ParameterizedTest
+    @MethodSource("writingRoutes")
+    void aWrongKeyPutsNoTermsInTheTrail(String route) throws IOException {
+        String[] call = route.split(" ", -1);
+
+        assertThat(trailOf(() -> server.call(call[0], call[1], "a-key-that-nobody-has", "987654")))
+                .contains(route)
+                .doesNotContain("987654");
+    }
+
     @Test
     void aForbiddenRequestKeepsItsTerms() throws IOException {
         assertThat(trailOf(
@@ -207,13 +217,13 @@ class AuditedRequestTest {
             if (deskComes) {
                 server.front.desk = desk;
                 File file = folder.resolve("1970-01-01.jsonl").toFile();
-                while (!file.exists() || !contentOf(file).contains("POST")) {
+                while (!file.exists() || !contentOf(file).contains("alice")) {
                     LockSupport.parkNanos(10_000_000);
                 }
             }
         });
 
-        assertThat(trail).contains("\"status\":503", "keyId").doesNotContain("K2mX");
+        assertThat(trail).contains("\"status\":503", "keyId", "http-unchecked").doesNotContain("K2mX");
         assertThat(trail.contains("alice") && trail.contains("clientOrderId")).isEqualTo(deskComes);
     }
 

@@ -52,7 +52,7 @@ public final class StoredCodes {
     public static final EnumCodes<Hold> HOLD = new EnumCodes<>(
             Hold.class,
             "NOT_LISTED NO_VENUE VENUES_HALTED VENUES_REJECTING BELOW_MIN_SIZE NO_PRICE VENUES_BUSY CHILD_CAP"
-                    + " ON_HALTED_VENUE CANCEL_AWAITS_HALTED_VENUE EXPIRING CLOCKS_DISAGREE NO_FUNDS POSSIBLE_PULL");
+                    + " ON_HALTED_VENUE CANCEL_AWAITS_HALTED_VENUE EXPIRING CLOCKS_DISAGREE NO_FUNDS POSSIBLE_PULL AWAITS_RENEWAL");
     public static final EnumCodes<PassedOver.Why> PASSED_OVER = new EnumCodes<>(
             PassedOver.Why.class,
             "NOT_CHOSEN POST_ONLY SWITCHED_OFF HALTED NO_CONTACT OWN_ORDER_AHEAD CLAIMED TERMS OWN_ORDER"

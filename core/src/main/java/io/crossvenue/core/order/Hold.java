@@ -30,7 +30,9 @@ public enum Hold {
     /** It is withdrawn while the routers' clocks disagree on whether it has expired. */
     CLOCKS_DISAGREE,
     /** It is from before a loss of the majority, and a router that is still away may have pulled the desk's children. */
-    POSSIBLE_PULL;
+    POSSIBLE_PULL,
+    /** Its lease has not lapsed, but only an outage may have kept it from that. */
+    AWAITS_RENEWAL;
 
     /** Whether an order with this hold may not leave the child resting. */
     public static boolean withdraws(@Nullable Hold hold, Intent child) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.cancel.Lease;
+import io.crossvenue.core.order.Hold;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.core.order.OrderKey;
@@ -282,8 +283,7 @@ class LeaseTest {
 
     @Test
     void renewalsAddNothingToTheLogAndChangesOfLengthLittle() {
-        renew();
-        routers.runFor(200);
+        keepTrying(3_000); // The shard logs its markets and listings in its first seconds.
         long before = routers.leader().status().appliedIndex();
         for (int n = 0; n < 500; n++) {
             renew();
@@ -352,9 +352,16 @@ class LeaseTest {
         routers.awaitReady();
 
         routers.runFor(2_500);
+        assertThat(routers.order("quote").hold()).isEqualTo(goesOn ? null : Hold.AWAITS_RENEWAL);
+        Routers.Node first = routers.leader();
+        first.host.kill();
+        routers.leader();
+        first.start();
+        routers.runFor(2_500);
         assertThat(routers.childrenAtVenue()).isEqualTo(goesOn ? 1 : 0);
 
-        renewOnNextRouter(lease);
+        routers.leader().host.kill();
+        routers.result(routers.leader().send(front -> front.renewLease(lease, front.now())));
         routers.runFor(2_000);
         assertThat(routers.liveAtVenue()).isOne();
     }

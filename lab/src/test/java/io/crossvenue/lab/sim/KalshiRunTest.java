@@ -78,7 +78,9 @@ class KalshiRunTest {
     @Test
     void onlyAClearRejectThatAVagueOneHidesIsRecordedAsWithheld() throws IOException {
         run(
-                "venues.alder.cash='300'",
+                "venues.alder.cash='100000'",
+                // The router hears of this only at its next read of the balance.
+                "events=[{atSec: 3, do: settings, venue: alder, set: {cash: '0'}}]",
                 "faults={vagueReject: 1, lostAck: 0, lateAck: 0, lostReport: 0, lateReport: 0, lostAnswer: 0, lateAnswer: 0}");
 
         assertThat(ofAlder("withheld"))

@@ -65,6 +65,7 @@ final class Causes {
             case VENUES_BUSY -> "its venues are logging on, or at their message limits";
             case CHILD_CAP -> "it is at its cap on child orders, until an operator resumes it";
             case ON_HALTED_VENUE -> "a child order rests on a venue that has halted trading";
+            case AWAITS_RENEWAL -> "its lease must be renewed first";
             case POSSIBLE_PULL -> "a router that is away may have pulled the desk's child orders";
             case CLOCKS_DISAGREE -> "withdrawn while the routers' clocks disagree on whether its ExpireTime has passed";
             case EXPIRING -> "withdrawn ahead of its ExpireTime, when too many orders expire to cancel at once";

@@ -2,6 +2,7 @@ package io.crossvenue.core.lead.routing;
 
 import io.crossvenue.core.Time;
 import io.crossvenue.core.gateway.Availability;
+import io.crossvenue.core.lead.jobs.LeaderListener;
 import io.crossvenue.core.lead.jobs.Proposals;
 import io.crossvenue.core.lead.liquidity.Liquidity;
 import io.crossvenue.core.ledger.OrderEdit;
@@ -26,6 +27,7 @@ import java.util.List;
  */
 public record ChildRecalls(
         Proposals proposals,
+        LeaderListener listener,
         Liquidity liquidity,
         OrderScheduler scheduler,
         RestingPlacement resting,
@@ -232,7 +234,7 @@ public record ChildRecalls(
 
     /** Its size could not be sent again, so its child stays where it is. */
     boolean held(Order order) {
-        return proposals.ledger().history().holds(order);
+        return proposals.ledger().history().holds(order) || listener.awaitsRenewal(order);
     }
 
     boolean comingBack(Child child) {

@@ -102,6 +102,7 @@ public final class Routing implements Decisions.Decider {
         survey = new MarketSurvey(proposals, liquidity, offers, taking, time);
         recalls = new ChildRecalls(
                 proposals,
+                listener,
                 liquidity,
                 scheduler,
                 resting,
@@ -257,7 +258,12 @@ public final class Routing implements Decisions.Decider {
         }
         if (routes && inTime && proposals.ledger().history().holds(order)) {
             awaitHistory(order, work, leftNs);
-        } else if (routes && inTime && (!listener.deskCaughtUp() || listener.awaitsRenewal(order))) {
+        } else if (routes && inTime && listener.awaitsRenewal(order)) {
+            if (!order.terms().immediate()) {
+                holds.unplaced(order, work, Hold.AWAITS_RENEWAL);
+            }
+            scheduler.later(order, work, RETRY_NS);
+        } else if (routes && inTime && !listener.deskCaughtUp()) {
             scheduler.later(order, work, RETRY_NS);
         } else if (routes && inTime) {
             return route(asRouted(order.number()), work);

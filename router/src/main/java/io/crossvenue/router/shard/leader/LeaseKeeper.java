@@ -49,6 +49,7 @@ public final class LeaseKeeper {
     private final ServedTime served;
     private final Map<Lease.Id, Renewal> renewals = new LinkedHashMap<>();
     private final Map<String, TokenBucket> logged = new HashMap<>();
+    private boolean reconsidering;
 
     private record Renewal(Timer timer, ChangeDate date) {}
 
@@ -64,6 +65,16 @@ public final class LeaseKeeper {
             long spareNs = dueNs - servedNowNs - ServedTime.GAP_MAX_NS;
             long countedNs = Math.max(0, Math.min(missedNs - (longestNs - forgivenNs), spareNs));
             return new Timer(beganNs, lengthNs, dueNs - countedNs, longestNs);
+        }
+
+        /** A new leader's own timer may be due later than a renewal's, which is the newer sign of life. */
+        Timer orLater(Timer other) {
+            Timer last = dueNs >= other.dueNs ? this : other;
+            return new Timer(Math.max(beganNs, other.beganNs), lengthNs, last.dueNs, last.forgivenNs);
+        }
+
+        boolean inDoubt(long realNowNs) {
+            return realNowNs - beganNs > lengthNs;
         }
     }
 
@@ -102,7 +113,7 @@ public final class LeaseKeeper {
         Renewal last =
                 name.isEmpty() ? null : renewals.get(new Lease.Id(order.key().trader(), name));
         return last != null
-                && term.nowNs() - last.timer.beganNs > last.timer.lengthNs
+                && last.timer.inDoubt(term.nowNs())
                 && (term.wallMicros() - order.createdAtMicros()) * 1_000 > last.timer.lengthNs;
     }
 
@@ -110,8 +121,9 @@ public final class LeaseKeeper {
     private void logTimeForLongLeases() {
         long sinceNs = sinceLoggedTimeMicros() * 1_000;
         if (renewals.values().stream()
-                .map(Renewal::timer)
-                .anyMatch(timer -> timer.lengthNs >= LONG_NS && sinceNs > timer.lengthNs / 2)) {
+                        .map(Renewal::timer)
+                        .anyMatch(timer -> timer.lengthNs >= LONG_NS && sinceNs > timer.lengthNs / 2)
+                && renewals.values().stream().noneMatch(each -> each.timer.inDoubt(term.nowNs()))) {
             term.leader.propose(new ShardCommand.AdvanceClock(term.wallMicros()));
         }
     }
@@ -138,12 +150,13 @@ public final class LeaseKeeper {
             requireRate(lease.id().trader());
             term.leader.propose(new CancelCommand.PutLease(lease));
         }
-        if (!unchanged || last == null || timer.dueNs >= last.timer.dueNs) {
-            renewals.put(lease.id(), new Renewal(timer, lastWord.date()));
-        } else if (lastWord.date().latestMicros() > last.date.latestMicros()) {
-            renewals.put(lease.id(), new Renewal(last.timer, lastWord.date()));
+        if (!unchanged || last == null) {
+            keep(lease.id(), new Renewal(timer, lastWord.date()));
+        } else {
+            boolean newer =
+                    timer.dueNs >= last.timer.dueNs || lastWord.date().latestMicros() > last.date.latestMicros();
+            keep(lease.id(), new Renewal(timer.orLater(last.timer), newer ? lastWord.date() : last.date));
         }
-
         Notice saved = new Notice.Saved(caller.id());
         if (unchanged && lease.equals(committed.cancels().leases().get(lease.id()))) {
             confirmations.whenConfirmed(() -> caller.tell(saved));
@@ -162,8 +175,19 @@ public final class LeaseKeeper {
         Lease lease = leases().get(id);
         Renewal last = renewals.get(id);
         if (lease != null && last != null && last.timer.dueNs > served.nowNs()) {
-            Timer timer = restart.apply(lease);
-            renewals.put(id, new Renewal(timer.dueNs >= last.timer.dueNs ? timer : last.timer, last.date));
+            keep(id, new Renewal(restart.apply(lease).orLater(last.timer), last.date));
+        }
+    }
+
+    private void keep(Lease.Id id, Renewal renewal) {
+        Renewal last = renewals.put(id, renewal);
+        // Its orders may have let a better price go by. Many bots renew at once, and share one look.
+        if (last != null && last.timer.inDoubt(term.nowNs()) && !reconsidering) {
+            reconsidering = true;
+            term.after(TAKEOVER_NS, () -> {
+                reconsidering = false;
+                term.leader.reconsider();
+            });
         }
     }
 
