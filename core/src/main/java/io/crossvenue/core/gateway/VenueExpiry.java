@@ -7,6 +7,7 @@ import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.venue.Guarantees;
 import io.crossvenue.core.venue.VenueReport;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +43,7 @@ public final class VenueExpiry {
     private final VenueTiming timing;
     private final QueryTiming queryTiming;
     private final TokenBucket prompt;
-    private long lateMicros;
+    private LongSupplier lateMicros = () -> 0;
 
     /** The first two are as an intent holds them. */
     public record ChildEnd(long lastEntryMicros, long expireMicros, long writeWithinNs) {}
@@ -107,11 +108,12 @@ public final class VenueExpiry {
 
     public long cancelAheadMicros() {
         long furtherMicros = timing.cautiousRoundTripNs() / 2 / 1_000 - NEAR_TRIP_MICROS;
-        return Math.min(CANCEL_AHEAD_MICROS + Math.max(0, furtherMicros), CANCEL_AHEAD_MAX_MICROS) + lateMicros;
+        return Math.min(CANCEL_AHEAD_MICROS + Math.max(0, furtherMicros), CANCEL_AHEAD_MAX_MICROS)
+                + lateMicros.getAsLong();
     }
 
-    /** From now on, cancels start so much earlier for the leader's own delays. */
-    public void allowForLateness(long micros) {
+    /** Cancels start so much earlier for the leader's own delays. It is asked each time, since that margin lapses. */
+    public void allowForLateness(LongSupplier micros) {
         lateMicros = micros;
     }
 

@@ -55,4 +55,26 @@ class StallingRoutersTest {
         assertThat(routers.childrenAtVenue()).isOne();
         assertSoftly(promise -> promise.assertThat(routers.liveAtVenue()).isZero());
     }
+
+    @Test
+    void aShortOrderRestsAgainSoonAfterAStallOverManyExpiries() {
+        long expiry = routers.world.wallMicros() + 5_000_000;
+        for (int bid = 0; bid < 300; bid++) {
+            bidUntil("bid " + bid, expiry);
+        }
+        routers.runFor((expiry - routers.world.wallMicros()) / 1_000 - 500);
+        routers.stallAll(1_100);
+        routers.runFor(14_000);
+        assertThat(routers.liveAtVenue()).isZero();
+
+        bidUntil("short", routers.world.wallMicros() + 2_000_000);
+        routers.runFor(1_000);
+
+        assertThat(routers.liveAtVenue()).isOne();
+    }
+
+    private void bidUntil(String id, long expireAtMicros) {
+        Terms terms = new Terms(Side.BUY, Outcome.YES, 100_00, 4_000, TimeInForce.GTD, expireAtMicros);
+        routers.ask(front -> front.submit(Routers.key(id), terms));
+    }
 }

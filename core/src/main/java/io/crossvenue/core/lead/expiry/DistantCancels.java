@@ -70,17 +70,16 @@ final class DistantCancels {
     }
 
     private void look() {
-        long lateMicros = lateness.marginMicros();
         proposals
                 .ledger()
                 .desk()
                 .venues()
-                .forEach(venue -> liquidity.gateway(venue.name()).expiry().allowForLateness(lateMicros));
+                .forEach(venue -> liquidity.gateway(venue.name()).expiry().allowForLateness(lateness::marginMicros));
         long aheadMicros = proposals.ledger().desk().venues().stream()
                 .mapToLong(venue -> liquidity.gateway(venue.name()).expiry().cancelAheadMicros())
                 .max()
                 .orElse(0);
-        if (queue.isEmpty() ? lateMicros > 0 : aheadMicros <= VenueExpiry.CANCEL_AHEAD_MICROS) {
+        if (aheadMicros <= VenueExpiry.CANCEL_AHEAD_MICROS && !queue.isEmpty()) {
             lookAfter(LOOK_WHILE_ALL_ARE_NEAR_NS);
             return;
         }
