@@ -67,6 +67,8 @@ public final class Routing implements Decisions.Decider {
     private final Consumer<RoutingEvent> events;
     private final LeaderListener listener;
 
+    private @Nullable Set<Long> servedInTurn;
+
     public Routing(
             Proposals proposals,
             Liquidity liquidity,
@@ -300,7 +302,17 @@ public final class Routing implements Decisions.Decider {
 
     /** No order takes size that an earlier one could use. Each such order is served first, and then this one is planned again. */
     private List<PlanStep> planInTurn(Order order, OrderWork work, long size, boolean hadItsTurn) {
-        Set<Long> served = new HashSet<>(0);
+        Set<Long> outer = servedInTurn;
+        // One that leaves its size would otherwise be served again for each order behind it, and for theirs in turn.
+        servedInTurn = outer == null ? new HashSet<>(0) : outer;
+        try {
+            return planAfter(servedInTurn, order, work, size, hadItsTurn);
+        } finally {
+            servedInTurn = outer;
+        }
+    }
+
+    private List<PlanStep> planAfter(Set<Long> served, Order order, OrderWork work, long size, boolean hadItsTurn) {
         boolean patientServed = hadItsTurn;
         while (true) {
             List<PlanStep> plan = plan(order, work, size);
