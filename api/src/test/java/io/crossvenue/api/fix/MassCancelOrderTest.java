@@ -316,6 +316,17 @@ class MassCancelOrderTest {
     }
 
     @Test
+    void butNotALaterOneWhoseTransactTimeWasCutShort() {
+        String cancel = "97=Y|11=q|530=7|60=" + other.time(0);
+        pause();
+        bench.logOn("alice").send("D", "11=later|60=" + other.time(0).replaceAll("[.].*", "") + "|" + BUY_100);
+
+        bench.logOn("alice").send("q", cancel);
+
+        assertThat(open()).containsExactly("later");
+    }
+
+    @Test
     void aCopyStaysOutAfterItsCancelHasBeenForgotten() {
         String order = "11=a|60=" + other.time(0) + "|" + BUY_100;
         cancelAll(other, "all");

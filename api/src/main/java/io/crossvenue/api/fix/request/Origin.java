@@ -66,10 +66,16 @@ public record Origin(
 
     private static long transactMicros(Inbound message) {
         try {
-            return message.has(Tag.TRANSACT_TIME) ? message.micros(Tag.TRANSACT_TIME) : Long.MAX_VALUE;
+            return message.has(Tag.TRANSACT_TIME)
+                    ? message.micros(Tag.TRANSACT_TIME) + (hasFraction(message) ? 0 : SECOND_MICROS)
+                    : Long.MAX_VALUE;
         } catch (BadField onlyCopiesNeedIt) {
             return Long.MAX_VALUE;
         }
+    }
+
+    private static boolean hasFraction(Inbound message) {
+        return message.text(Tag.TRANSACT_TIME).contains(".");
     }
 
     /** A PossResend has a new SendingTime, so only its TransactTime says where it stands to a cancel of all orders. */
@@ -82,7 +88,7 @@ public record Origin(
         // A time in whole seconds may have been cut short, and a cancel that is dated too early spares orders.
         boolean cutShort = message.type().equals("q")
                 && transactMicros % SECOND_MICROS == 0
-                && (!message.text(Tag.TRANSACT_TIME).contains(".") || message.firstSentMicros() % SECOND_MICROS == 0);
+                && (!hasFraction(message) || message.firstSentMicros() % SECOND_MICROS == 0);
         return Math.min(message.firstSentMicros(), transactMicros + (cutShort ? SECOND_MICROS : 0));
     }
 }
