@@ -28,7 +28,7 @@ Each strict form is now [a marked test](tests-of-known-bugs.md).
 
 | Check | Verdict |
 |---|---|
-| `ContractCommandsTest` confirms the older listing first | That avoids a failure which was seen once and never traced: both listings were barred. The old form nearly always passes, so it cannot be marked. |
+| `ContractCommandsTest` confirms the older listing first | That avoids a failure which was seen once and never traced: both listings were barred. The old form nearly always passes, so it cannot be marked. [The cause](bugs/older-listing-barred-with-a-new-one.md) has since been fixed, and the old form is back. |
 | `AuditFilesTest`, 4 lines to 132, and `KeyScrubberTest`, 10,000 characters to 31,000 | Both bounds are new in this release, and follow constants that were raised on purpose. Each is still well below its input, of 1,000 lines and 60,000 characters. |
 | `DeskEditorTest` | A handover need no longer be one revision. It now checks that every step keeps an operator, and who is left. |
 
