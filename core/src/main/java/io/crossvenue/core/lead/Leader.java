@@ -230,10 +230,6 @@ public final class Leader {
         return submit(key, terms, checked, ChangeDate.NONE, "");
     }
 
-    public Order submit(OrderKey key, Terms terms, Command.Checked checked, long decidedAtMicros, String by) {
-        return submit(key, terms, checked, ChangeDate.at(decidedAtMicros), by);
-    }
-
     /** Plans a new order's first children at once, so that they share its entry. */
     public Order submit(OrderKey key, Terms terms, Command.Checked checked, ChangeDate date, String by) {
         time.hold();

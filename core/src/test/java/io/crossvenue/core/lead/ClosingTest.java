@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
+import io.crossvenue.core.ChangeDate;
 import io.crossvenue.core.RoutingEvent;
 import io.crossvenue.core.desk.Adjustment;
 import io.crossvenue.core.desk.DeskChange;
@@ -247,10 +248,10 @@ class ClosingTest {
 
         assertThatThrownBy(() -> shard.submit(sell(60, 7_000, TimeInForce.GTC, true)))
                 .hasMessageContaining("kill switch");
-        assertThatThrownBy(() ->
-                        shard.leader.submit(key, sell(60, 7_000, TimeInForce.GTC, false), TestShard.NEW, 0, "ops"))
+        assertThatThrownBy(() -> shard.leader.submit(
+                        key, sell(60, 7_000, TimeInForce.GTC, false), TestShard.NEW, ChangeDate.NONE, "ops"))
                 .hasMessageContaining("must be reduceOnly");
-        shard.leader.submit(key, sell(60, 7_000, TimeInForce.GTC, true), TestShard.NEW, 0, "ops");
+        shard.leader.submit(key, sell(60, 7_000, TimeInForce.GTC, true), TestShard.NEW, ChangeDate.NONE, "ops");
         shard.waitMillis(50);
 
         assertThat(shard.a.child().sizeHundredths()).isEqualTo(60_00);

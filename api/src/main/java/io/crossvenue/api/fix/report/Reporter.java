@@ -117,7 +117,7 @@ public final class Reporter {
                         .text(
                                 Tag.TEXT,
                                 "orders of shard " + shard
-                                        + " have been lost or are no longer kept, so reports may be missing; ask for the status of your open orders"));
+                                        + " may have been lost or may no longer be kept, so reports may be missing; ask for the status of your open orders"));
     }
 
     /** Says that a submit, not marked as resent, is on its way or is no longer. */
