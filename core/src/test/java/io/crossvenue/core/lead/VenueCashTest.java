@@ -75,6 +75,18 @@ class VenueCashTest {
         assertThat(sent(shard.buy(TimeInForce.IOC))).containsExactlyInAnyOrder("A 50", "B 50");
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, 500", "100, 1"})
+    void anOrderOfOneRoundCountsOnCarriedSizeIfNoOtherVenueCanTakeIt(long dollarsOnB, long shownOnB) {
+        carryAShortAndSpendAllOnA();
+        fund("B", dollarsOnB);
+        shard.b.asks(5_000, shownOnB);
+        Terms terms = terms(Side.BUY, 20, 5_200, TimeInForce.IOC);
+
+        assertThat(sent(shard.submit(terms.with(terms.options().withWorkForMillis(0)))))
+                .containsExactly("A 20");
+    }
+
     @Test
     void anOrderOfOneRoundGoesOnIfTheVenueDoesNotHoldTheCarriedSize() {
         carryAShortAndSpendAllOnA();

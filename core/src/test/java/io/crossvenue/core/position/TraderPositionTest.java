@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class TraderPositionTest {
@@ -69,15 +70,16 @@ class TraderPositionTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3})
-    void whateverIsBookedTheProfitIsTheCashPlusTheSizeAtTheMark(int seed) {
+    @CsvSource({"1, true", "2, true", "3, true", "1, false", "2, false", "3, false"})
+    void whateverIsBookedTheProfitIsTheCashPlusTheSizeAtTheMark(int seed, boolean replayed) {
         SplittableRandom random = new SplittableRandom(seed);
         List<Booking> standing = new ArrayList<>();
         List<String> venues = new ArrayList<>();
         TraderPosition position = TraderPosition.NONE;
         for (int step = 0; step < 1_000; step++) {
             if (!standing.isEmpty() && random.nextInt(3) == 0) {
-                position = bust(position, standing.remove(random.nextInt(standing.size())));
+                Booking fill = standing.remove(random.nextInt(standing.size()));
+                position = replayed ? bust(position, fill) : position.after(unrecorded(fill, fill.busted()));
             } else {
                 standing.add(new Booking(
                         "v" + random.nextInt(3),
@@ -88,14 +90,17 @@ class TraderPositionTest {
             }
             Valuation held = figures(position);
 
-            assertThat(PositionFormat.read(PositionFormat.write(position, venues, true), venues))
+            byte[] pages = PositionFormat.writePages(position.recent().older());
+            assertThat(PositionFormat.read(PositionFormat.write(position, venues, true), venues)
+                            .withOlderTrades(PositionFormat.readPages(pages)))
                     .isEqualTo(position);
             assertThat(held.size())
                     .isEqualTo(standing.stream().mapToLong(Booking::size).sum());
             assertThat(held.cashMicros())
                     .isEqualTo(standing.stream().mapToLong(Booking::cashMicros).sum());
+            boolean costed = replayed || held.uncosted() == 0;
             assertThat(held.realizedMicros() + held.unrealizedMicros())
-                    .isEqualTo(held.cashMicros() + held.size() * 5_000);
+                    .isEqualTo(costed ? held.cashMicros() + held.size() * 5_000 : 0);
         }
     }
 
@@ -109,8 +114,11 @@ class TraderPositionTest {
 
     /** As an earlier release's log replays, with no record of what was held. */
     private static TraderPosition corrected(TraderPosition position, Booking was, Booking now) {
-        return position.after(new Posting(was, now, List.of(new Posting.Lot(was.size(), null, null))))
-                .withoutRecords();
+        return position.after(unrecorded(was, now)).withoutRecords();
+    }
+
+    private static Posting unrecorded(Booking was, Booking now) {
+        return new Posting(was, now, List.of(new Posting.Lot(was.size(), null, null)));
     }
 
     private static Valuation figures(TraderPosition position) {

@@ -183,7 +183,8 @@ class OneShardAwayTest {
         OrderRef order = restOnShard0AndCutThePower();
 
         routers.result(routers.nodes.get(0).router.pull("ops"));
-        routers.await(() -> routers.liveAtVenue() == 0);
+        routers.runFor(5_000); // A longer wait would let the shard withdraw the child by itself.
+        assertThat(routers.liveAtVenue()).isZero();
         routers.nodes.get(5).start();
         routers.awaitReady();
 
