@@ -18,7 +18,16 @@ class HeldChangeTest {
     @CartesianTest
     void whicheverEngineSentThat(
             @Values(strings = {"F", "G"}) String type, @Values(strings = {"main", "backup"}) String engine) {
+        checkSpared(type, engine);
+    }
 
+    @CartesianTest
+    void norIfItsClockHadJumpedAhead(@Values(strings = {"F", "G"}) String type) {
+        main.clockOffsetSec = 20;
+        checkSpared(type, "main");
+    }
+
+    private void checkSpared(String type, String engine) {
         main.holdUp();
         main.send("D", "11=a|" + BUY_100);
         main.send(type, "11=change|41=a|" + BUY_100.replace("38=100", "38=500"));
