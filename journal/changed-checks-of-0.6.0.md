@@ -60,3 +60,48 @@ They are narrower in one way: all fills belong to one child, where each had its 
 ## Changed later
 
 The two `aSessionThatNoRouterRemembers` tests, of `SessionTest` and `StockEngineTest`, now expect a `gap` News too. A second model-run reader found them as strict: their lists are still exact.
+
+## The second round of fixes
+
+A model-run reviewer who wrote none of the changes read every removed or changed line of the tests, the lab and the outside check from 78a50f01 to 70e10747. Nobody else has checked the reviewer's mends.
+All 38 cases that were deleted from `known-bugs/` held in their old form, in one run each at 01292835. Each one's bug has an ordinary test.
+
+### Weaker, and put back
+
+| Check | Verdict |
+|---|---|
+| `OneShardAwayTest`: a pull | Its wait came to outlast the 20 s after which a shard now withdraws children by itself. The child must now be gone in 5 s. |
+| `TraderPositionTest` | Its random busts ran only by the rules of 0.5.0. They now run by today's too, where a cost may be unknown. |
+| `VenueCashTest` | One of three deleted cases asserted the bug. The other two are back. |
+| FIX's `HeldChangeTest`: a clock that jumps ahead | A stalled router had replaced the held-up connection. Both now run. |
+| `RandomRepairsTest`: a name that both branches freed | Its marked test was deleted, though a cut-off router's copy can still meet the bug. It is back, and still marked. |
+
+### Weaker, and left so
+
+| Check | Verdict |
+|---|---|
+| `LimitToTakeTest.aTighterOneGetsNothing` | It was deleted with its known issue, and nothing was fixed. [The reworded promise stays](bugs/u7-larger-order-fills-less.md). |
+| `StreamGapTest.alsoIfTheLostOrderHadNoChild` | It wanted a gap for a plain cursor, and now asserts that there is none. FIX sessions, which the known issue named, get one. But [the manual](../docs/compliance.md) promises one to any cursor that is older than a loss. |
+| `OrderQueueTest.aNewLeaderKeepsNoStandingQueue` | Its limit rose from 4 s to 10 s, and the old form fails. It contradicted a marked test, so one had to yield. |
+| `OlderOrdersFirstTest`: too few children | The small order's cap rose from 2 to 500. Under the old cap it no longer goes for the offer. |
+| The load's traders | They move and repeat less, as three marked tests demanded. That is a kinder workload for every fault run and flood, so earlier runs do not compare. |
+| `FaultRecord.mayHoldUp` | The audit's excuse for a late child now lasts until a replaced machine's link heals. That is true to the fault, and narrow, but it is a longer excuse. |
+| `FrozenRouterTest` | It tests the manual's new loop, since no setting frees a stock engine. It allows 60 s, and so does not show that a lease survives. |
+
+### Known issues that left the README without a whole fix
+
+- An `ioc` order that fills little on crowded cores was [judged no fault](bugs/z7-short-fills-on-crowded-cores.md). It has no fix and no test.
+- The refused backlog after a power cut has a fix and a unit test. [The power cut was not run again](bugs/z2-storms-and-backlogs.md).
+- Children can still fill after their expiry [at a first stall](bugs/u12-stalling-routers-cancel-late.md), which is now listed among the rarer limits.
+
+### As strict, or rightly changed
+
+| Check | Verdict |
+|---|---|
+| `RandomEnginesTest`, `RandomBooksTest`, `BooksTest`, `ContractCommandsTest`, `SharedLimitTest`, `BookFeedTest`, `ConnectionRoomTest`, `InvariantChecker`, `FaultInjector` | Stricter. |
+| `RoundedFeeTest`, `LongLifeTest`, `LoneRouterTest`, `SessionTest`, `soDoesACursorFromBeforeALoss`, the staging of `OneShardAwayTest`, the other cases of `TraderPositionTest` | They asserted bugs. |
+| `DeskRepairTest` | The leader now refuses what its deleted test wrote. `DeskForkTest` stages that on whole routers. |
+| `KalshiRunTest`, `LeaseTest`'s count of entries, the console's `HeldChangeTest` | The set-ups changed, and the assertions did not. `LeaseTest` now waits 3 s in place of 0.2 s, without which it counts one more entry. |
+| `MarketTrouble`, `HttpApiTest`, `ContractLifeTest` | Each leaves out only what cannot succeed there. |
+| `KnownFaultsTest` | Its three tests are in `TrueWordsTest`, with their assertions. |
+| All others | They lost their marks, or follow new signatures and constants. |
