@@ -16,4 +16,4 @@ And [many children's unheard fills](bugs/mass-cancel-repeats-fills.md) can keep 
 **With a model.** A flood whose clients queue and repeat can [fail the audit](floods.md) on real processes, and one run with everything on 5 cores did: 5,675 `late-final` and 1,027 `not-final`. That depends on the machine's speed.
 The simulator charges nothing for work: in `flood.yaml` with `orders.dropAfterMs=null`, a short warm-up and a quiet market, it turned down none of 311,869 orders. So its test runs [a model](bugs/f7-floods-of-clients-that-queue.md).
 
-**With real processes.** Where a bug has a staged case that always fails, a copy of it in [`known-bugs/`](../known-bugs) stands in for a marked test. That is weaker: a case that fails in its set-up without saying so counts as showing its bug.
+**With real processes.** For a time, copies of 39 staged cases stood in for marked tests. They went with their fixes.

@@ -134,7 +134,8 @@ export async function deliver(method, path, body, { inDoubt = false, seen, onRep
     onRepeat?.();
     await pause();
   }
-  throw new ApiError(NO_ANSWER, `no router confirmed this, so it may or may not have been saved${refusal}`, code);
+  // Any other code speaks only of the repeat, and must not pass for the answer.
+  throw new ApiError(NO_ANSWER, `no router confirmed this, so it may or may not have been saved${refusal}`, code === "overtaken" ? code : "");
 }
 
 /** Fills a path's gaps, escaped. @param {TemplateStringsArray} parts @param {string[]} values */

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.virtual.Delay;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -25,6 +27,24 @@ class HungDiskTest {
         cluster.machine(hung).disk().setSyncDelay(Delay.micros(100, 100));
         cluster.world.runFor(Duration.ofSeconds(60));
         cluster.commit(10).awaitReady();
+    }
+
+    @Test
+    void aStuckLeaderThatHasJustSteppedDownStillGivesItsStatus() {
+        Cluster cluster = Cluster.running(3).warm();
+        HashChain leader = cluster.ledger(cluster.leader());
+        int hung = cluster.follower(1);
+        cluster.host(cluster.follower(2)).kill();
+        hang(cluster, hung);
+        List<String> roles = new ArrayList<>();
+
+        leader.onLoop(() -> {
+            leader.replica.stepDown(leader.leadingTerm);
+            roles.add(leader.replica.status().role());
+        });
+        cluster.world.runFor(Duration.ofSeconds(1));
+
+        assertThat(roles).containsExactly("follower");
     }
 
     @Test

@@ -27,13 +27,11 @@ class HeldChangeTest extends ConsoleFixture {
     @Test
     void anAmendmentLeftInAPausedRouterStaysInDoubtAndUndoesNoLaterOne() {
         String id = rest(CLUSTER.key(0), "C1");
-        openContract(CLUSTER.follower(), CLUSTER.key(0), "C1");
+        int paused = CLUSTER.follower();
+        openContract(paused, CLUSTER.key(0), "C1");
         // The page must not find out about the pause before its amendment has left.
         browser.hold("undefined /v1/status");
         browser.awaitHeld();
-        // On busy cores the page may have moved until now.
-        browser.sees("#connection", "Live on router");
-        int paused = Integer.parseInt(browser.texts("#connection").get(0).replaceAll("\\D", ""));
         browser.click(ORDER);
         browser.press("a900", TAB, "0.51");
         operate("PATCH", "/v1/admin/traders/T0/limits", Map.of("orderSize", 500));

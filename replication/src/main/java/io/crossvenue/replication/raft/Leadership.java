@@ -210,7 +210,7 @@ final class Leadership {
 
     /** Followers answer heartbeats even if they sync nothing, so that slow disks cause no elections. */
     boolean isStuck() {
-        return waitedNs >= STUCK_NS && node.commitIndex() == lastCommitIndex;
+        return node.leads() && waitedNs >= STUCK_NS && node.commitIndex() == lastCommitIndex;
     }
 
     /** The followers that have not synced the next entry to commit. */

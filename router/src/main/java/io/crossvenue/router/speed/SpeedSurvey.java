@@ -27,6 +27,8 @@ public final class SpeedSurvey {
 
     private static final long SECOND_NS = 1_000 * Time.MILLIS;
 
+    private static final long SOON_NS = Time.MILLIS / 10;
+
     /** A timer may be this late with no stall. */
     private static final long TIMER_SLACK_NS = Time.MILLIS;
 
@@ -52,6 +54,9 @@ public final class SpeedSurvey {
     private long dueNs;
     private long stalledNs;
     private long secondBeganNs;
+
+    /** The least that this thread has waited for a turn in this second. Even its quickest round trip includes that. */
+    private long leastWaitNs = Long.MAX_VALUE;
 
     public SpeedSurvey(Loop loop, int self) {
         this.loop = loop;
@@ -103,6 +108,8 @@ public final class SpeedSurvey {
             endSecond();
         }
         List.copyOf(ends.values()).forEach(End::ping);
+        long wantedNs = loop.nowNs() + SOON_NS;
+        loop.schedule(SOON_NS, () -> leastWaitNs = Math.min(leastWaitNs, loop.nowNs() - wantedNs));
     }
 
     private long stalledByNowNs() {
@@ -112,9 +119,11 @@ public final class SpeedSurvey {
     private void endSecond() {
         Map<Integer, Long> roundTripsNs = new TreeMap<>();
         Map<Integer, SpeedMessage.Figures> all = new TreeMap<>();
+        long ownWaitNs = leastWaitNs > TIMER_SLACK_NS && leastWaitNs < SECOND_NS ? leastWaitNs : 0;
+        leastWaitNs = Long.MAX_VALUE;
         ends.forEach((router, end) -> {
             if (end.trips > 0) {
-                roundTripsNs.put(router, end.quickestTripNs + end.lossesNs / end.trips);
+                roundTripsNs.put(router, Math.max(0, end.quickestTripNs - ownWaitNs) + end.lossesNs / end.trips);
                 if (end.figures != null) {
                     all.put(router, end.byOwnClock(end.figures));
                 }
