@@ -2,6 +2,8 @@ package io.crossvenue.core.lead;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.Fees;
 import io.crossvenue.core.desk.Contract;
@@ -22,6 +24,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 class RelistingTest {
     private static final Listing ON_A = new Listing("A", "C.A", Outcome.YES);
@@ -106,6 +110,23 @@ class RelistingTest {
         shard.a.logOn();
         shard.a.answers(ChildState.CANCELLED, 0);
         check(changed);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "an unsettled child is looked at only if its own venue gets another listing",
+            withExceptions = MultipleFailuresError.class)
+    void aContractMovesToNoMarketOfAnotherVenueWhileAChildMayYetFill() {
+        shard.a.drop();
+        shard.cancel(order);
+        shard.waitMillis(2_500);
+        save(new DeskChange.PutContracts(List.of(contract("C", ON_A))));
+        assertThatThrownBy(() -> check(contract("C", new Listing("A", "OTHER", Outcome.YES))))
+                .hasMessageContaining("may yet fill");
+
+        Throwable refusal = catchThrowable(() -> check(contract("C", new Listing("B", "OTHER", Outcome.YES))));
+
+        assertSoftly(promise -> promise.assertThat(refusal).hasMessageContaining("may yet fill"));
     }
 
     @Test

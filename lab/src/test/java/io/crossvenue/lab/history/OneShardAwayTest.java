@@ -202,6 +202,25 @@ class OneShardAwayTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "each new leader starts the wait before a withdrawal afresh",
+            withExceptions = MultipleFailuresError.class)
+    void aHandoverDoesNotPutOffTheWithdrawal() {
+        restOnShard0AndCutThePower();
+        routers.runFor(10_000);
+        Routers.Node first = routers.leader();
+        Routers.Node next = routers.nodes.get((first.id + 1) % 3);
+        first.router.handOverTo(next.id);
+        routers.runFor(2_000);
+        assertThat(next.leads()).isTrue();
+        assertThat(routers.liveAtVenue()).isOne();
+
+        routers.runFor(11_000);
+
+        assertSoftly(promise -> promise.assertThat(routers.liveAtVenue()).isZero());
+    }
+
+    @Test
     void anOrderThatWasWithdrawnMeanwhileRestsAgainOnceThatShardIsBack() {
         restOnShard0AndCutThePower();
         routers.await(() -> routers.liveAtVenue() == 0);
