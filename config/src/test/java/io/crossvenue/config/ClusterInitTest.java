@@ -2,6 +2,7 @@ package io.crossvenue.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Desk;
@@ -35,10 +36,19 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 class ClusterInitTest {
     private static final String SEPARATE =
             RouterConfigTest.LOCAL.replaceAll("dataDir: r.", "dataDir: data") + "tls: true\n";
+
+    private static final String ONE_ROUTER = """
+            tls: true
+            routers: [{peer: "127.0.0.1:1", http: "127.0.0.1:2", fix: "127.0.0.1:3", dataDir: data}]
+            venues:
+              alder: {orders: "127.0.0.1:4", feed: "127.0.0.1:5", finality: ordered, fee: {}}
+            """;
 
     @TempDir
     Path folder;
@@ -248,6 +258,29 @@ class ClusterInitTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "a renewal checks names that only the router's own certificate carries",
+            withExceptions = MultipleFailuresError.class)
+    void aRenewalAllowsAnyNameOfARouterWithItsOwnCertificate() throws IOException {
+        ClusterInit edited = createdAndThenEditedTo(ONE_ROUTER.replace(
+                "dataDir: data", "dataDir: data, certificate: own.pem, key: own.key, names: [desk.firm.example]"));
+
+        assertSoftly(promise -> promise.assertThatCode(edited::renew).doesNotThrowAnyException());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a renewal checks the names of venues that need no certificate",
+            withExceptions = MultipleFailuresError.class)
+    void aRenewalAllowsAnyNameOfAVenueWithoutTls() throws IOException {
+        ClusterInit edited = createdAndThenEditedTo(ONE_ROUTER + """
+                  birch: {orders: "gw.birch.example:6", feed: "gw.birch.example:7", finality: ordered, fee: {}, tls: false}
+                """);
+
+        assertSoftly(promise -> promise.assertThatCode(edited::renew).doesNotThrowAnyException());
+    }
+
+    @Test
     void aFirstDeskThatNoLeaderCouldSaveIsRefused() throws IOException {
         Files.writeString(
                 folder.resolve("more.csv"),
@@ -290,6 +323,13 @@ class ClusterInitTest {
         public void closed(String why) {
             heard.complete(false);
         }
+    }
+
+    private ClusterInit createdAndThenEditedTo(String yaml) throws IOException {
+        ClusterInit first = new ClusterInit(config(ONE_ROUTER), folder.resolve("made"));
+        first.create();
+        first.renew();
+        return new ClusterInit(config(yaml), folder.resolve("made"));
     }
 
     private RouterConfig config(String yaml) throws IOException {

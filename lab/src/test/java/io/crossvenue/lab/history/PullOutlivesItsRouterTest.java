@@ -188,6 +188,23 @@ class PullOutlivesItsRouterTest {
     }
 
     @Test
+    void aPullOutlivesAReboot() {
+        pullAndReboot(false);
+
+        assertThat(routers.liveAtVenue()).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a kill request that the disk refused is kept only in memory",
+            withExceptions = MultipleFailuresError.class)
+    void aPullFromAFullDiskOutlivesAReboot() {
+        pullAndReboot(true);
+
+        assertSoftly(promise -> promise.assertThat(routers.liveAtVenue()).isZero());
+    }
+
+    @Test
     void aBackupFromAfterARequestWasDeletedHidesNoLaterPull() {
         routers.partition(third);
         routers.result(third.router.pull("ops"));
@@ -280,6 +297,19 @@ class PullOutlivesItsRouterTest {
         routers.runFor(20_000);
 
         assertThat(routers.liveAtVenue()).isZero();
+    }
+
+    private void pullAndReboot(boolean diskFull) {
+        place(State.RECALLED);
+        third.machine.disk().setFull(diskFull);
+        outage(Loss.CRASH, true);
+        assertThat(routers.liveAtVenue()).isZero();
+        assertThat(routers.order("o").hold()).isEqualTo(Hold.POSSIBLE_PULL);
+
+        third.machine.powerOff();
+        third.machine.disk().setFull(false);
+        third.start();
+        routers.runFor(10_000);
     }
 
     private void place(State state) {
