@@ -12,21 +12,31 @@ None tried S4, S5, S8, the fixes for floods and backlogs, the trust in listings,
 
 ## What they cost
 
-COST
+`./crossvenue run scenarios/desk-peak.yaml --set durationSec=30`, with seeds 820101 to 820103, in turn on 32 cores of an AMD EPYC. All six audits were clean, and no order was refused. The host withheld more CPU from the last two runs of `295b9af1` than from their pairs.
+
+| | 0.5.0 | `295b9af1` |
+|---|--:|--:|
+| Time to done, p99 in ms | 89, 86, 88 | 107, 113, 104 |
+| Time to done, p50 in ms | 20.9, 21.0, 19.1 | 24.4, 21.8, 22.7 |
+| Children for each parent | 2.11, 2.13, 2.18 | 2.82, 2.97, 2.83 |
+| Share of `ioc` size filled, in % | 92.6, 92.7, 94.3 | 92.8, 93.0, 95.2 |
+| Routers' CPU for each parent, in ms | 5.7, 5.8, 5.0 | 6.4, 6.6, 6.5 |
 
 In the simulator, `desk-peak` sends 3.13 children for each parent, where 0.5.0 sends 2.08. The extra ones buy no measurable price. They keep a larger order from filling less than a smaller one.
 
-Three fixes narrow what 0.5.0 did, and deserve a second look:
+Four fixes narrow what 0.5.0 did, and deserve a second look:
 
 - A PossResend order that is over three minutes old is rejected, even with no cancel-all.
 - After a power cut of most routers, every FIX session is told of a gap, as is each new SenderCompID from then on.
 - An order with `workForMs: 0` is routed again after a reject for cash over carried size.
+- `rescue.key` is written at the start, so a backup holds a working key until its router restarts.
 
 ## Tests that failed
 
 - `BaselineTest` [hung](bugs/waiting-orders-served-without-end.md), `QuickestLeaderTest` [showed an old fault](bugs/busy-leader-looks-slow.md), and the console's `HeldChangeTest` showed that a fix had made an amendment in doubt look refused. The system was mended for each.
 - `UnfitLeaderTest` handed over to a router that it had just killed, and had passed by the luck of the election. It now waits 50 ms between the two.
 - `LongLifeTest`, `KalshiRunTest` and `LeaseTest` were [changed](changed-checks-of-0.6.0.md).
+- Seeds 140 and 144 failed under a first form of the simulator's hung disk, which outlasted its stated time. Seed 144 had a `wrong-position`, which is untraced.
 - The promise check's `flood` still breaks P81 on five cores. It also breaks P207, as it did before, probably since its judge ignores the flooders' positions. One of eight runs had two fills up to 0.3 s after their expiry.
 
 ## Leads
@@ -43,6 +53,8 @@ These come from reading, unless they say otherwise. Most of [the earlier leads](
 **Routers and disks**
 
 - `KeeperSearch` takes a peer with a full disk for sound while its log has room. A router whose own disk hangs leaves no witness. With five replicas, a stale deposit could overwrite a newer witness.
+- A hung device for a lasting witness blocks the shard's thread. `vouch --without` does not excuse a linked router whose disk has stalled. A process that dies while it fetches its witness loses it.
+- A pull may be forgotten if its router dies halfway through a venue, or is a spare that first started in the outage.
 - A router that is added while another is down is missing from the logged seats. The runbook overstates what rules out a pull.
 - `RequestGate.begin` may replace the handler that closes a connection past its limit. Unchecked lines of the trail are released together, and could pass the cap on keyless ones.
 - Seen once: 16 of about 47,000 submits got no answer at a router that was full of connections.

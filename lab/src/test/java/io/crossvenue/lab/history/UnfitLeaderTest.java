@@ -38,7 +38,6 @@ class UnfitLeaderTest {
         Routers.Node leader = routers.leader();
         Routers.Node other = routers.nodes.get(1 - leader.id);
         other.host.kill();
-        routers.runFor(50); // Or the leader may hand over to the dead router, and leave the rest to an election.
         routers.runFor(1_000);
         leader.router.handOver();
         routers.await(last::leads);
