@@ -13,9 +13,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,41 +55,45 @@ public final class Relisting {
         return false;
     }
 
-    /** Whether the contract would have another listing in place of one that it has. */
+    /** Whether the contract would lose a listing and gain another, on any venue. */
     public static boolean swapsListing(Desk desk, Contract next) {
+        return replaces(desk, desk.contract(next.name()), next) && gainsListing(desk, next);
+    }
+
+    private static boolean gainsListing(Desk desk, Contract next) {
         Contract old = desk.contract(next.name());
-        return old != null && desk.venues().stream().anyMatch(venue -> isSwapped(old.on(venue.name()), next));
+        return old != null
+                && desk.venues().stream()
+                        .flatMap(venue -> Stream.ofNullable(next.on(venue.name())))
+                        .anyMatch(listing -> !listing.equals(old.on(listing.venue())));
     }
 
-    private static boolean isSwapped(@Nullable Listing was, Contract next) {
-        Listing now = was == null ? null : next.on(was.venue());
-        return now != null && !now.equals(was);
-    }
-
-    /** Its fills would count as those of the new listing. */
-    private static void checkUnsettled(Child child, @Nullable Contract old, @Nullable Contract next) {
-        if (old != null
-                && next != null
-                && isSwapped(child.intent().listing(), next)
-                && !Objects.equals(old.on(child.venue()), next.on(child.venue()))) {
+    /** Its fills would count as those of the new listing's market. */
+    private static void checkUnsettled(Child child, @Nullable Contract gaining, Predicate<Contract> isAnotherMarket) {
+        if (gaining != null
+                && (!child.intent().listing().equals(gaining.on(child.venue())) || isAnotherMarket.test(gaining))) {
             throw new Refusal(
                     Refusal.Kind.CONFLICT,
-                    "child " + child.id() + " of " + next.name() + " may yet fill on " + child.venue()
-                            + ", so its listing there cannot be replaced; repeat this once that venue has answered for it");
+                    "child " + child.id() + " of " + gaining.name() + " may yet fill on " + child.venue()
+                            + ", so the contract cannot move to what may be another market; repeat this once that child has ended");
         }
     }
 
     /**
      * Refuses contracts that would move a working order of this shard, or take a symbol on which another contract's
      * child may still be live. The two contracts would count each other's children as free size, and trade with them.
+     *
+     * @param isAnotherMarket whether a contract's new symbols may be those of another market than the ones that it keeps
      */
-    public static void check(Ledger ledger, List<Contract> proposed) {
+    public static void check(Ledger ledger, List<Contract> proposed, Predicate<Contract> isAnotherMarket) {
         Desk desk = ledger.desk();
         Set<String> replaced = new HashSet<>();
         Map<List<String>, String> owners = new HashMap<>();
-        Map<String, Contract> byName = new HashMap<>();
+        Map<String, Contract> gaining = new HashMap<>();
         for (Contract contract : proposed) {
-            byName.put(contract.name(), contract);
+            if (gainsListing(desk, contract)) {
+                gaining.put(contract.name(), contract);
+            }
             if (replaces(desk, desk.contract(contract.name()), contract)) {
                 replaced.add(contract.name());
             }
@@ -111,8 +116,7 @@ public final class Relisting {
             order.children().stream()
                     .filter(child -> !child.state().ended())
                     .forEach(child -> checkLive(child, contract, owners));
-            order.unsettledChildren()
-                    .forEach(child -> checkUnsettled(child, desk.contract(contract), byName.get(contract)));
+            order.unsettledChildren().forEach(child -> checkUnsettled(child, gaining.get(contract), isAnotherMarket));
         });
         ledger.followUps().strays().values().stream()
                 .filter(Stray::mayRest)
@@ -120,8 +124,7 @@ public final class Relisting {
         ledger.followUps()
                 .strays()
                 .values()
-                .forEach(stray ->
-                        checkUnsettled(stray.child(), desk.contract(stray.contract()), byName.get(stray.contract())));
+                .forEach(stray -> checkUnsettled(stray.child(), gaining.get(stray.contract()), isAnotherMarket));
     }
 
     private static void checkLive(Child child, String contract, Map<List<String>, String> owners) {

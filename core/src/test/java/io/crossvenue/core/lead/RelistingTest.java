@@ -2,8 +2,6 @@ package io.crossvenue.core.lead;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.Fees;
 import io.crossvenue.core.desk.Contract;
@@ -24,8 +22,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 class RelistingTest {
     private static final Listing ON_A = new Listing("A", "C.A", Outcome.YES);
@@ -113,9 +109,6 @@ class RelistingTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "an unsettled child is looked at only if its own venue gets another listing",
-            withExceptions = MultipleFailuresError.class)
     void aContractMovesToNoMarketOfAnotherVenueWhileAChildMayYetFill() {
         shard.a.drop();
         shard.cancel(order);
@@ -124,9 +117,14 @@ class RelistingTest {
         assertThatThrownBy(() -> check(contract("C", new Listing("A", "OTHER", Outcome.YES))))
                 .hasMessageContaining("may yet fill");
 
-        Throwable refusal = catchThrowable(() -> check(contract("C", new Listing("B", "OTHER", Outcome.YES))));
+        Contract moved = contract("C", new Listing("B", "OTHER", Outcome.YES));
+        assertThatThrownBy(() -> check(moved)).hasMessageContaining("may yet fill");
+        shard.settle(order, false);
+        assertThatThrownBy(() -> check(moved)).hasMessageContaining("may yet fill");
 
-        assertSoftly(promise -> promise.assertThat(refusal).hasMessageContaining("may yet fill"));
+        shard.a.logOn();
+        shard.a.answers(ChildState.CANCELLED, 0);
+        check(moved);
     }
 
     @Test
@@ -140,7 +138,7 @@ class RelistingTest {
     }
 
     private void check(Contract proposed) {
-        Relisting.check(shard.ledger, List.of(proposed));
+        Relisting.check(shard.ledger, List.of(proposed), any -> false);
     }
 
     private void save(DeskChange change) {

@@ -14,6 +14,9 @@ import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
 import io.crossvenue.router.front.Front;
+import io.crossvenue.venue.config.Fault;
+import io.crossvenue.venue.config.Faults;
+import io.crossvenue.venue.config.VenueEvent;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,6 +27,8 @@ class RelistingRaceTest {
     /** It rests, since nobody bids. Were the venue's C0 our NO, it would buy there at once. */
     private static final Terms SELL = new Terms(Side.SELL, Outcome.YES, 10_00, 4_000, TimeInForce.GTC, 0);
 
+    private static final Listing ON_ALDER = new Listing("alder", "C0", Outcome.YES);
+    private static final Listing NEXT_ON_BIRCH = new Listing("birch", "NEXT", Outcome.YES);
     private static final Listing FLIPPED = new Listing("alder", "C0", Outcome.NO);
     private static final List<Contract> CHANGED = List.of(new Contract("C0", "", List.of(FLIPPED)));
 
@@ -52,6 +57,43 @@ class RelistingRaceTest {
         assertThat(routers.ask(front -> front.submit(Routers.key("early"), SELL))
                         .changed())
                 .isTrue();
+    }
+
+    @Test
+    void norDoesOneWhileTheContractMovesToAnotherVenue() {
+        Routers two = listedOnAlderOnly();
+
+        two.ask(front -> front.checkListings(listed(NEXT_ON_BIRCH)));
+
+        assertThat(two.refused(two.send(front -> front.submit(Routers.key("early"), Routers.buy(10))))
+                        .detail())
+                .contains("symbols of C0 are being changed");
+    }
+
+    @Test
+    void aClosedMarketGetsNoSuccessorBesideItWhileAChildMayHaveFilledThere() {
+        Routers two = listedOnAlderOnly();
+        two.play(new VenueEvent.SetFaults(Faults.NONE.with(Fault.LOST_ORDER, 1).with(Fault.LOST_ANSWER, 1), 60.0));
+        two.ask(front -> front.submit(Routers.key("unheard"), Routers.buy(10)));
+        two.runFor(100);
+        two.play(new VenueEvent.Close("C0"));
+        two.runFor(100);
+
+        assertThat(two.refused(two.send(front -> front.checkListings(listed(ON_ALDER, NEXT_ON_BIRCH))
+                                .thenApply(Object::toString)))
+                        .detail())
+                .contains("may yet fill on alder");
+    }
+
+    private static Routers listedOnAlderOnly() {
+        Routers two = Routers.withBirch(2, 1);
+        two.ask(front -> front.change("operator", new DeskChange.PutContracts(listed(ON_ALDER))));
+        two.runFor(3_000);
+        return two;
+    }
+
+    private static List<Contract> listed(Listing... listings) {
+        return List.of(new Contract("C0", "", List.of(listings)));
     }
 
     @Test

@@ -83,7 +83,7 @@ public final class ContractChecks {
 
     private void checkListings(List<Contract> proposed, Function<Place, @Nullable Listing> lastFilled) {
         ContractRules.check(ahead().desk(), new DeskChange.PutContracts(proposed));
-        Relisting.check(ahead(), proposed);
+        Relisting.check(ahead(), proposed, this::isAnotherMarket);
         proposed.forEach(next -> useIfRelisted(next).ifPresent(use -> checkHeld(next, use, lastFilled)));
         term.leader.propose(new PositionCommand.AwaitRelisting(
                 proposed.stream()
@@ -124,7 +124,7 @@ public final class ContractChecks {
     /** Refuses listings that a position in the contract may have nothing to do with. */
     private void checkHeld(Contract next, SymbolUse use, Function<Place, @Nullable Listing> lastFilled) {
         String name = next.name();
-        if (next.hasSymbolBeyond(use.contract(), use.desk().venues()) && isAnotherMarket(next)) {
+        if (isAnotherMarket(next)) {
             refuseIf(unpaid(name)
                     .or(() -> use.filledOn(venue -> true))
                     .map(held -> held + " in " + name + OTHER_MARKET));
@@ -152,6 +152,10 @@ public final class ContractChecks {
      * next market.
      */
     private boolean isAnotherMarket(Contract next) {
+        Contract old = ahead().desk().contract(next.name());
+        if (old == null || !next.hasSymbolBeyond(old, ahead().desk().venues())) {
+            return false;
+        }
         Map<Boolean, List<Book>> byKept = market.books(next.name()).stream()
                 .collect(Collectors.partitioningBy(
                         book -> book.listing().symbol().equals(next.symbolOn(book.venue()))));
