@@ -6,7 +6,7 @@
 
 **Cause.** With no desk, nothing could be recognised. Words were cut before escapes were read. The pattern for a JSON field ran across FIX's separators.
 
-**Fix.** Nothing that a client wrote is kept without a desk. A text is also tried with its spelt spaces as spaces, and without zeros. The pattern stops at a separator.
+**Fix.** Nothing that a client wrote is kept without a desk. A key is [found anywhere in a word](y2-chosen-key-in-the-trail.md), and zeros are left out. The pattern stops at a separator.
 
 **Cost.** Texts with such escapes are read up to three times.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Nothing compared the hosts with the authority's name constraints.
 
-**Fix.** A renewal refuses such a host by name, before it writes anything.
+**Fix.** A renewal refuses such a host by name, before it writes anything. A model-run tester of the fix found that it also refused names that nobody checks against the authority: those of a venue without TLS, and those in a router's own certificate. It now leaves such names out of what it issues.
 
 **Cost.** None.
 

@@ -6,10 +6,20 @@
 
 **Cause.** No desk knows a key of a refused sheet, so the scrubber cannot find it. And the scrubber tried words only as they were spelt, and split them at `/` and `=`.
 
-**Fix.** The trail keeps only the code of a sheet's refusal, and the refusal of a sheet of traders quotes no cell that could be a key. `KeyWords` also tries each word unescaped, and joined to up to seven before it. The value of a `keyHash` field is always hidden.
+**Fix.** The trail keeps only the code of a sheet's refusal, and the refusal of a sheet of traders quotes no cell that could be a key. `KeyWords` hashes every part of every word, as it stands and unescaped. The value of a `keyHash` field is always hidden. A refusal's words are left out if its request held a key, since they may quote only its start.
 
-**What stays.** A chosen key that no caller has used at that router is not found inside a longer word. The desk has only its SHA-256, so finding it takes up to 113 hashes for each character of every request. That would give back to any caller the means of [blanking the trail](y6-trader-blanks-the-trail.md).
+The first fix tried only whole words, joined to up to seven before them. Model-run testers got keys past it three times: with a bar or an apostrophe, with many separators, and inside a longer word. Trying every part replaced those rules.
 
-**Cost.** More hashes on the trail's own thread. It was not timed.
+**What stays.** A text gets 16,384 tries and 20 for each character, so that no caller can [blank the trail](y6-trader-blanks-the-trail.md). A word that needs more is hidden untried. No hash finds a part of a key, unless a caller has used that key at this router. A FIX reject can quote such a part: the first 64 characters of a longer key.
 
-**Test.** `AuditedRequestTest`. A model-run tester of the fix found that a bar, an apostrophe or a space in a key still hid it from the scrubber, so `KeyScrubberTest` now tries every character. The next found the same of a quote with many separators, so each JSON string is also tried whole. A refusal that quotes such a key, or only its start, may still show it.
+**Cost.** On the trail's own thread, a submit took this much CPU to scrub, in one run of 3,000 on a busy machine:
+
+| Characters in its id | Whole words | Every part |
+|--:|--:|--:|
+| 7 | 23 µs | 20 µs |
+| 36 | 32 µs | 91 µs |
+| 64 | 36 µs | 380 µs |
+
+A filter on the first bits of each hash saved only a quarter, and was left out.
+
+**Test.** `AuditedRequestTest` and `KeyScrubberTest`.

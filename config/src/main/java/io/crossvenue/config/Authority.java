@@ -85,27 +85,33 @@ final class Authority {
                 new JcaPEMKeyConverter().getPrivateKey(parse(from.key(Credentials.AUTHORITY), PrivateKeyInfo.class)));
     }
 
-    /** Clients would refuse the whole of a certificate that names a host outside the authority's domains. */
     void requireInDomains(Stream<String> hosts) {
-        Extension constraints = certificate.getExtension(Extension.nameConstraints);
-        if (constraints == null) {
-            return;
-        }
-        List<String> domains = Stream.of(NameConstraints.getInstance(constraints.getParsedValue())
-                        .getPermittedSubtrees())
-                .map(subtree -> subtree.getBase().getName().toString().toLowerCase(Locale.ROOT))
-                .toList();
-        List<String> outside = hosts.filter(host -> !IPAddress.isValid(bare(host)))
-                .filter(host -> domains.stream()
-                        .noneMatch(domain -> ("." + host.toLowerCase(Locale.ROOT)).endsWith("." + domain)))
-                .distinct()
-                .toList();
+        List<String> outside =
+                hosts.filter(host -> !vouchesFor(host)).distinct().toList();
         if (!outside.isEmpty()) {
             throw new IllegalStateException(
                     "nothing was renewed: the cluster's authority can vouch only for IP addresses and for names in "
-                            + domains + ", and not for " + outside
+                            + domains() + ", and not for " + outside
                             + ". Use such a name, or give the router a 'certificate' of your own");
         }
+    }
+
+    private boolean vouchesFor(String host) {
+        return IPAddress.isValid(bare(host))
+                || domains().isEmpty()
+                || domains().stream().anyMatch(domain -> ("." + host.toLowerCase(Locale.ROOT)).endsWith("." + domain));
+    }
+
+    /** Empty if it may vouch for any. */
+    private List<String> domains() {
+        Extension constraints = certificate.getExtension(Extension.nameConstraints);
+        if (constraints == null) {
+            return List.of();
+        }
+        return Stream.of(NameConstraints.getInstance(constraints.getParsedValue())
+                        .getPermittedSubtrees())
+                .map(subtree -> subtree.getBase().getName().toString().toLowerCase(Locale.ROOT))
+                .toList();
     }
 
     Pem own() throws IOException {
@@ -115,7 +121,9 @@ final class Authority {
     /** Only a router's certificate can be a client's, so a venue's cannot open a link to a router. */
     Pem issue(String holder, List<String> hosts, boolean router) throws IOException, GeneralSecurityException {
         KeyPair keys = newKeys();
+        // Clients would refuse the whole of a certificate that names a host outside the authority's domains.
         GeneralName[] names = hosts.stream()
+                .filter(this::vouchesFor)
                 .map(Authority::bare)
                 .map(host ->
                         new GeneralName(IPAddress.isValid(host) ? GeneralName.iPAddress : GeneralName.dNSName, host))

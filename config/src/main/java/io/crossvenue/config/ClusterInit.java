@@ -114,11 +114,7 @@ public final class ClusterInit {
     public void renew() {
         try {
             Authority authority = Authority.read(credentials());
-            authority.requireInDomains(Stream.concat(
-                    config.routers().stream().flatMap(router -> router.hosts().stream()),
-                    config.venues().values().stream()
-                            .filter(venue -> venue.authority() == null)
-                            .flatMap(ClusterInit::hosts)));
+            authority.requireInDomains(config.hostsOfTheAuthority());
             issueAll(authority);
         } catch (IOException e) {
             throw new UncheckedIOException(e);

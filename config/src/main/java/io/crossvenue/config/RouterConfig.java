@@ -256,6 +256,18 @@ public final class RouterConfig {
         return secured(address) ? readable(credentials().router(id, false)) : null;
     }
 
+    /** The hosts that somebody checks against a certificate from the cluster's own authority. */
+    Stream<String> hostsOfTheAuthority() {
+        return Stream.concat(
+                routers().stream()
+                        .flatMap(router -> router.certificate() == null
+                                ? router.hosts().stream()
+                                : Stream.of(router.peer().host())),
+                venues().values().stream()
+                        .filter(venue -> venue.authority() == null && venue.secured(file.tls()))
+                        .flatMap(venue -> venue.addresses().map(Address::host)));
+    }
+
     /** TLS has no host names with an underscore, and would fail only at the first handshake. */
     private void checkHostsUnderTls() {
         Stream<String> routers = routers().stream()

@@ -1,8 +1,8 @@
 package io.crossvenue.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Desk;
@@ -17,11 +17,14 @@ import io.crossvenue.platform.Loop;
 import io.crossvenue.platform.Tls;
 import io.crossvenue.platform.real.RealHost;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CancellationException;
@@ -36,8 +39,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 class ClusterInitTest {
     private static final String SEPARATE =
@@ -258,26 +259,29 @@ class ClusterInitTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a renewal checks names that only the router's own certificate carries",
-            withExceptions = MultipleFailuresError.class)
-    void aRenewalAllowsAnyNameOfARouterWithItsOwnCertificate() throws IOException {
+    void aRenewalAllowsAnyNameOfARouterWithItsOwnCertificate() throws Exception {
         ClusterInit edited = createdAndThenEditedTo(ONE_ROUTER.replace(
                 "dataDir: data", "dataDir: data, certificate: own.pem, key: own.key, names: [desk.firm.example]"));
 
-        assertSoftly(promise -> promise.assertThatCode(edited::renew).doesNotThrowAnyException());
+        edited.renew();
+
+        // Its peers would refuse a certificate with that name.
+        try (InputStream issued = Files.newInputStream(edited.credentials().certificate("router-0"))) {
+            X509Certificate certificate =
+                    (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(issued);
+            assertThat(certificate.getSubjectAlternativeNames().toString())
+                    .contains("127.0.0.1")
+                    .doesNotContain("firm");
+        }
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a renewal checks the names of venues that need no certificate",
-            withExceptions = MultipleFailuresError.class)
     void aRenewalAllowsAnyNameOfAVenueWithoutTls() throws IOException {
         ClusterInit edited = createdAndThenEditedTo(ONE_ROUTER + """
                   birch: {orders: "gw.birch.example:6", feed: "gw.birch.example:7", finality: ordered, fee: {}, tls: false}
                 """);
 
-        assertSoftly(promise -> promise.assertThatCode(edited::renew).doesNotThrowAnyException());
+        assertThatCode(edited::renew).doesNotThrowAnyException();
     }
 
     @Test

@@ -48,7 +48,7 @@ public final class AuditFiles implements AuditTrail, AutoCloseable {
 
     private final AuditFolder folder;
     private final Path runMark;
-    private final boolean lastRunMarked;
+    private final @Nullable String lastRunMark;
     private final LongSupplier clockMicros;
     private final KeyScrubber keys = new KeyScrubber();
     private final AuditBacklog backlog = new AuditBacklog();
@@ -77,7 +77,7 @@ public final class AuditFiles implements AuditTrail, AutoCloseable {
         }
     }
 
-    /** @param runMark a file on the data's disk, which stays if a run's last lines could not be written */
+    /** @param runMark a file on the data's disk, which says how the last run left the trail, or is empty if its last lines could not be written */
     public AuditFiles(Path folder, Path runMark, LongSupplier clockMicros) {
         this(folder, runMark, clockMicros, folder.toFile()::getUsableSpace);
     }
@@ -85,9 +85,9 @@ public final class AuditFiles implements AuditTrail, AutoCloseable {
     @SuppressWarnings("FutureReturnValueIgnored")
     AuditFiles(Path folder, Path runMark, LongSupplier clockMicros, LongSupplier freeBytes) {
         this.runMark = runMark;
-        lastRunMarked = Files.exists(runMark);
-        markRun(true);
         this.folder = new AuditFolder(folder, freeBytes, compressor);
+        lastRunMark = readRunMark();
+        markRun(true);
         this.clockMicros = clockMicros;
         thread.scheduleWithFixedDelay(() -> write(false), 0, WRITE_EVERY_MILLIS, TimeUnit.MILLISECONDS);
     }
@@ -132,13 +132,18 @@ public final class AuditFiles implements AuditTrail, AutoCloseable {
         }
     }
 
+    private @Nullable String readRunMark() {
+        try {
+            return Files.readString(runMark);
+        } catch (IOException e) {
+            return Files.exists(runMark) ? "" : null;
+        }
+    }
+
     private void markRun(boolean unfinishedRun) {
         try {
-            if (unfinishedRun) {
-                Files.write(runMark, new byte[0]);
-            } else {
-                Files.deleteIfExists(runMark);
-            }
+            Optional<Path> newest = unfinishedRun ? Optional.empty() : newestFile();
+            Files.writeString(runMark, newest.isEmpty() ? "" : changedAt(newest.get()));
         } catch (IOException e) {
             LOG.warn("Cannot change {}: {}", runMark, e.toString());
         }
@@ -190,13 +195,13 @@ public final class AuditFiles implements AuditTrail, AutoCloseable {
     private Buffer lines(List<AuditEntry> entries, Gap dropped, boolean last) throws IOException {
         Buffer lines = Buffer.buffer();
         if (!started) {
-            if (lastRunMarked || !lastRunStopped()) {
+            if (!isAsTheLastRunLeftIt()) {
                 note(
                         lines,
                         "gap",
                         out -> out.text(
                                 "why",
-                                "the last run did not stop cleanly, or could not write, so its last requests may be missing"));
+                                "the last run did not stop cleanly or could not write, or this file was copied here, so requests may be missing"));
             }
             note(lines, "start", out -> {});
         }
@@ -259,11 +264,24 @@ public final class AuditFiles implements AuditTrail, AutoCloseable {
         }
     }
 
-    private boolean lastRunStopped() throws IOException {
-        Optional<Path> newest = folder.files().stream()
+    private boolean isAsTheLastRunLeftIt() throws IOException {
+        Optional<Path> newest = newestFile();
+        if (newest.isEmpty()) {
+            return !"".equals(lastRunMark);
+        }
+        return endsWith(newest.get(), STOP_ENDING)
+                && (lastRunMark == null || lastRunMark.equals(changedAt(newest.get())));
+    }
+
+    private Optional<Path> newestFile() throws IOException {
+        return folder.files().stream()
                 .filter(path -> path.toString().endsWith(".jsonl"))
                 .max(Comparator.naturalOrder());
-        return newest.isEmpty() || endsWith(newest.get(), STOP_ENDING);
+    }
+
+    /** No copy keeps this time, so it tells a file from its backup. */
+    private static String changedAt(Path path) throws IOException {
+        return Files.getAttribute(path, "unix:ctime").toString();
     }
 
     private static boolean endsWith(Path path, String ascii) throws IOException {

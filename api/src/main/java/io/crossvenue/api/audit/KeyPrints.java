@@ -60,25 +60,17 @@ final class KeyPrints {
         }
     }
 
-    String replaceIn(String text, String replacement) {
-        if (byHashOfStart.isEmpty()) {
-            return text;
-        }
-        StringBuilder replaced = new StringBuilder();
-        int copied = 0;
+    BitSet placesOfKeys(String text) {
+        BitSet keys = new BitSet();
         int start = 0;
         for (int at = 0; at < text.length(); at++) {
             int from = at + 1 - Keys.LENGTH_MIN;
             start = 31 * start + text.charAt(at) - (from > 0 ? LEAVING_WEIGHT * text.charAt(from - 1) : 0);
-            int length = from >= 0 && starts.get(start & START_MASK) ? lengthOfKeyAt(text, from) : 0;
-            if (length > 0) {
-                if (from >= copied) {
-                    replaced.append(text, copied, from).append(replacement);
-                }
-                copied = Math.max(copied, from + length);
+            if (from >= 0 && starts.get(start & START_MASK)) {
+                keys.set(from, from + lengthOfKeyAt(text, from));
             }
         }
-        return copied == 0 ? text : replaced.append(text, copied, text.length()).toString();
+        return keys;
     }
 
     /** A key that is cut short counts too, since an error quotes only the start of a long value. */

@@ -2,14 +2,14 @@ package io.crossvenue.api.audit;
 
 import io.crossvenue.config.Keys;
 import io.crossvenue.core.desk.Desk;
+import java.util.BitSet;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 
 /**
  * Hides the keys that were pasted into a client's text. An issued key has a known form. A chosen key has none, and the desk keeps only
- * its hash. So it is found anywhere once a caller has used it, and until then only as a word of its own.
+ * its hash. So it is found wherever it is whole, and also where it is cut short once a caller has used it.
  */
 final class KeyScrubber {
     private static final String HIDDEN = "[a key]";
@@ -17,10 +17,6 @@ final class KeyScrubber {
     /** An operator may try to set a key with either, and no desk knows that key yet. */
     private static final Pattern KEY_FIELD =
             Pattern.compile("(\"key(?:Hash)?\"\\s*:\\s*\")(?:\\\\[^\1]|[^\"\\\\\1])++");
-
-    /** A URL and JSON spell the spaces between words so. In a URL a plus may be one too. */
-    private static final List<Pattern> SPELT_SPACES = List.of(
-            Pattern.compile("(?i:%0[9ad]|%20|\\\\u00(?:0[9ad]|20))|\\\\[nrt]"), Pattern.compile("(?i)%0[9ad]|%20|\\+"));
 
     private static final int USED_MAX = 100_000;
 
@@ -40,16 +36,22 @@ final class KeyScrubber {
     }
 
     String scrub(String text, Desk desk) {
-        // Whole words go first, since a key that nobody has used may begin like one that somebody has.
         // A body in UTF-16 has zeros between its characters.
-        String scrubbed = KeyWords.replaceIn(text.replace("\0", ""), desk, HIDDEN);
-        for (Pattern spaces : SPELT_SPACES) {
-            String spaced = spaces.matcher(scrubbed).replaceAll(" ");
-            String hidden = spaced.equals(scrubbed) ? spaced : KeyWords.replaceIn(spaced, desk, HIDDEN);
-            scrubbed = hidden.equals(spaced) ? scrubbed : hidden;
-        }
-        scrubbed = used.replaceIn(scrubbed, HIDDEN);
+        String plain = text.replace("\0", "");
+        BitSet keys = KeyWords.placesOfKeys(plain, desk);
+        keys.or(used.placesOfKeys(plain));
+        String scrubbed = without(keys, plain);
         scrubbed = scrubbed.contains("\"key") ? KEY_FIELD.matcher(scrubbed).replaceAll("$1" + HIDDEN) : scrubbed;
         return scrubbed.contains("cv_") ? ISSUED_KEY.matcher(scrubbed).replaceAll(HIDDEN) : scrubbed;
+    }
+
+    private static String without(BitSet keys, String text) {
+        StringBuilder kept = new StringBuilder();
+        int copied = 0;
+        for (int from = keys.nextSetBit(0); from >= 0; from = keys.nextSetBit(copied)) {
+            kept.append(text, copied, from).append(HIDDEN);
+            copied = keys.nextClearBit(from);
+        }
+        return kept.append(text, copied, text.length()).toString();
     }
 }

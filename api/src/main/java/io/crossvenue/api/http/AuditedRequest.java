@@ -52,19 +52,24 @@ record AuditedRequest(String method, String uri, byte[] terms, HttpAnswer answer
 
     @Override
     public void write(JsonOut out, UnaryOperator<String> scrub) {
-        String gist = answer.contentType().endsWith("json") ? gistOfAnswer() : "";
-        out.text("request", method + " " + scrub.apply(uri))
-                .textIfAny("terms", scrub.apply(new String(terms, StandardCharsets.UTF_8)))
+        String body = new String(terms, StandardCharsets.UTF_8);
+        String keptUri = scrub.apply(uri);
+        String keptBody = scrub.apply(body);
+        // A refusal may quote only the start of a key, which no hash can find.
+        boolean withDetail = keepsDetail && keptUri.equals(uri) && keptBody.equals(body);
+        String gist = answer.contentType().endsWith("json") ? gistOfAnswer(withDetail) : "";
+        out.text("request", method + " " + keptUri)
+                .textIfAny("terms", keptBody)
                 .number("status", answer.status())
                 // Only a detail can quote what the client sent.
                 .textIfAny("answer", gist.contains("detail") ? scrub.apply(gist) : gist);
     }
 
-    private boolean keeps(String field) {
-        return field.equals("detail") ? keepsDetail : KEPT.contains(field);
+    private static boolean keeps(String field, boolean withDetail) {
+        return field.equals("detail") ? withDetail : KEPT.contains(field);
     }
 
-    private String gistOfAnswer() {
+    private String gistOfAnswer(boolean withDetail) {
         StringWriter gist = new StringWriter();
         try (JsonParser in = JSON.createParser(answer.body().getBytes());
                 JsonGenerator out = JSON.createGenerator(gist)) {
@@ -72,7 +77,7 @@ record AuditedRequest(String method, String uri, byte[] terms, HttpAnswer answer
             while (in.nextToken() != null
                     && !("createdAt".equals(in.currentName())
                             && in.getParsingContext().getNestingDepth() == 1)) {
-                if (in.currentToken() == JsonToken.FIELD_NAME && !keeps(in.currentName())) {
+                if (in.currentToken() == JsonToken.FIELD_NAME && !keeps(in.currentName(), withDetail)) {
                     in.nextToken();
                     in.skipChildren();
                 } else {

@@ -1,7 +1,6 @@
 package io.crossvenue.api.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.config.Keys;
 import io.crossvenue.core.desk.Desk;
@@ -24,8 +23,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 @Timeout(60)
 class AuditFilesTest {
@@ -67,7 +64,7 @@ class AuditFilesTest {
             trail.add(entry("an-ordinary-long-word", 0, KEY + KEY + " an-ordinary-long-word"));
         }
 
-        assertThat(file("1970-01-02")).content().contains("order-[a key]7", "[a key][a key] an-ordinary-long-word");
+        assertThat(file("1970-01-02")).content().contains("order-[a key]7", "\"[a key] an-ordinary-long-word");
     }
 
     @Test
@@ -215,7 +212,7 @@ class AuditFilesTest {
     void aDiskThatHangsCountsAsFailingUntilItAnswers() throws InterruptedException {
         CompletableFuture<Long> freeBytes = new CompletableFuture<>();
         try (AuditFiles trail =
-                new AuditFiles(home.resolve("audit"), home.resolve("audit.open"), clock::get, freeBytes::join)) {
+                new AuditFiles(home.resolve("audit"), home.resolve("audit.run"), clock::get, freeBytes::join)) {
             while (!trail.failing()) {
                 Thread.sleep(10);
             }
@@ -229,24 +226,25 @@ class AuditFilesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the trail is not told of a restore", withExceptions = MultipleFailuresError.class)
     void soDoesARunThatARestoreHasRemoved() throws Exception {
         open(Long.MAX_VALUE).close();
         Path file = home.resolve("audit").toFile().listFiles()[0].toPath();
         byte[] backup = Files.readAllBytes(file);
+        byte[] mark = Files.readAllBytes(home.resolve("audit.run"));
         try (AuditFiles later = open(Long.MAX_VALUE)) {
             later.add(entry("any key", 1, "lost"));
+            await(file.getFileName().toString().replace(".jsonl", ""), "lost");
         }
 
         Files.write(file, backup);
+        Files.write(home.resolve("audit.run"), mark);
         open(Long.MAX_VALUE).close();
 
-        String trail = Files.readString(file);
-        assertSoftly(promise -> promise.assertThat(trail).contains("gap"));
+        assertThat(file).content().contains("gap");
     }
 
     private AuditFiles open(long freeBytes) {
-        return new AuditFiles(home.resolve("audit"), home.resolve("audit.open"), clock::get, () -> freeBytes);
+        return new AuditFiles(home.resolve("audit"), home.resolve("audit.run"), clock::get, () -> freeBytes);
     }
 
     private AuditEntry entry(String key, int bytes, String terms) {

@@ -1,7 +1,6 @@
 package io.crossvenue.api.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.config.Keys;
 import io.crossvenue.core.desk.Desk;
@@ -17,8 +16,6 @@ import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 class KeyScrubberTest {
     private static final String SHORT = "the-trading-desks-key";
@@ -78,7 +75,8 @@ class KeyScrubberTest {
     @Test
     void anUnusedKeyIsHiddenBesideASpaceHoweverThatIsSpeltAndInUtf16() {
         for (String space : List.of("%0D", "%0a", "%09", "%20", "+", "\\n", "\\r", "\\t", "\\u000A")) {
-            assertThat(keys.scrub("made with" + space + SHORT + space, DESK)).isEqualTo("made with [a key] ");
+            assertThat(keys.scrub("made with" + space + SHORT + space, DESK))
+                    .isEqualTo("made with" + space + "[a key]" + space);
         }
         assertThat(keys.scrub(String.join("\0", SHORT.split("")), DESK)).isEqualTo("[a key]");
     }
@@ -96,7 +94,12 @@ class KeyScrubberTest {
                 "{\"orderId\":\"NWWY00BFUGP4Z2PM8XOS4GG\",\"amendId\":\"desk1/quoter:C0:yes:bid:2027-01-09T13:20:54.123Z:7\",\"size\":5},"
                         .repeat(100);
 
-        assertThat(keys.scrub(batch, DESK)).isEqualTo(batch);
+        String cancels = "{\"requests\":[" + ("{\"clientOrderId\":\"" + "a:".repeat(32) + "\"},").repeat(100) + "]}";
+        String cancelAll =
+                "/v1/orders?contract=" + "c".repeat(64) + "&account=" + "a".repeat(64) + "&leaseId=" + "b".repeat(64);
+
+        assertThat(List.of(batch, cancels, cancelAll))
+                .allMatch(text -> keys.scrub(text, DESK).equals(text));
     }
 
     @Test
@@ -115,12 +118,22 @@ class KeyScrubberTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "only whole words are tried against the desk's hashes",
-            withExceptions = MultipleFailuresError.class)
-    void anUnusedKeyIsHiddenInsideALongerWord() {
-        assertSoftly(promise ->
-                promise.assertThat(keys.scrub("a" + SHORT + "z", DESK)).doesNotContain(SHORT));
+    void anUnusedKeyIsHiddenInsideALongerWordOfAnyRequest() {
+        Random random = new Random(2);
+        for (int length = Keys.LENGTH_MIN; length <= Keys.LENGTH_MAX; length++) {
+            String key = random.ints(length, '!', '~' + 1)
+                    .mapToObj(Character::toString)
+                    .collect(Collectors.joining());
+            Desk desk = Desk.of(new DeskChange.PutTraders(
+                    List.of(new Trader("bob", Role.TRADER, List.of(Keys.hash(key)), Limits.UNSET))));
+            String inJson = key.replace("\\", "\\\\").replace("\"", "\\\"");
+            String inUrl = URLEncoder.encode(key, StandardCharsets.UTF_8);
+
+            assertThat(keys.scrub("{\"account\":\"for a" + inJson + "z, please\"}", desk))
+                    .isEqualTo("{\"account\":\"for a[a key]z, please\"}");
+            assertThat(keys.scrub("1=a" + key + "z\00138=7\1", desk)).isEqualTo("1=a[a key]z\00138=7\1");
+            assertThat(keys.scrub("/a" + inUrl + "z", desk)).isIn("/a[a key]z", "[a key]");
+        }
     }
 
     private WeakReference<String> useACopyOf(String key) {

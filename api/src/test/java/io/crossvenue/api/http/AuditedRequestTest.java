@@ -80,6 +80,21 @@ class AuditedRequestTest {
     }
 
     @Test
+    void aRefusalThatQuotesTheStartOfALongKeyIsNotKept() throws IOException {
+        String key = CHOSEN + CHOSEN;
+        server.front
+                .change("operator", new DeskChange.AddKey("bob", Keys.hash(key)))
+                .join();
+
+        String trail = trailOf(
+                () -> assertThat(server.call("PUT", "/v1/admin/traders/bob", OPERATOR, "{\"role\":\"" + key + "\"}")
+                                .body())
+                        .contains("K2mX"));
+
+        assertThat(trail).contains("[a key]", "invalid").doesNotContain("K2mX");
+    }
+
+    @Test
     void aKeyThatNobodyHasUsedIsHiddenHoweverARequestSpellsIt() throws IOException {
         server.front
                 .change("operator", new DeskChange.AddKey("bob", Keys.hash(CHOSEN)))

@@ -110,7 +110,7 @@ public final class RouterProcess implements AutoCloseable {
                 Connections.ofThisProcess(config.membership(id).shards());
         AuditFiles audit = new AuditFiles(
                 settings.dataDir().resolve(Replication.AUDIT_FOLDER),
-                settings.dataDir().resolve("audit.open"),
+                settings.dataDir().resolve("audit.run"),
                 router::clockMicros);
         stops.push(audit::close);
         metrics.gauge("audit.failing", "1 while the audit trail cannot be written", () -> audit.failing() ? 1 : 0);
