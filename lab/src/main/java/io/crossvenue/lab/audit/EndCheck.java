@@ -58,7 +58,9 @@ final class EndCheck {
             doubtful.add(new LateEnd(
                     submit,
                     ended + ", " + (ending.t - dueAt) / 1_000 + " ms after it was due to end",
-                    withoutVenuesDelays(parent, Spans.of(dueAt + allowance, ending.t))));
+                    withoutVenuesDelays(parent, Spans.of(dueAt + allowance, ending.t))
+                            .without(run.outages.endedUnheard(
+                                    parent.id, PositionCheck.Holder.of(submit).trader()))));
         }
     }
 

@@ -30,6 +30,8 @@ final class Outages {
     private final Map<List<String>, Set<Long>> secondsServed = new HashMap<>();
     private final Map<String, Spans> acknowledging = new HashMap<>();
     private final Map<String, Spans> heldUp = new HashMap<>();
+    private final Map<String, Spans> stranded = new HashMap<>();
+    private final Map<String, Long> storedAt = new HashMap<>();
     private boolean complete;
     private long jitterMicros;
 
@@ -47,6 +49,8 @@ final class Outages {
             case "noMajority" -> addSpan(withoutMajority, fields);
             case "slowClocks" -> addSpan(slowClocks, fields);
             case "heldUp" -> of(heldUp, fields.text("venue")).add(fields.whole("from", 0), t + jitterMicros);
+            case "stranded" -> of(stranded, fields.text("trader")).add(fields.whole("from", 0), t);
+            case "stored" -> storedAt.merge(fields.text("orderId"), t, Math::min);
             default -> {}
         }
     }
@@ -117,6 +121,11 @@ final class Outages {
     /** When a pause or a cut link could keep a child that had left from reaching the venue. */
     Spans heldUp(String venue) {
         return of(heldUp, venue);
+    }
+
+    /** When the order was known to have ended, and its trader could reach no router that would say so. */
+    Spans endedUnheard(String orderId, String trader) {
+        return of(stranded, trader).without(Spans.of(0, storedAt.getOrDefault(orderId, Spans.FOR_EVER)));
     }
 
     boolean killSwitchBy(long t) {

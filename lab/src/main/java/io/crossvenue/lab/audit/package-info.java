@@ -58,6 +58,8 @@
  *       time and 3 s more.
  *   <li>In the simulator, a router that was paused or cut off from the venue explains the late arrival, in that time,
  *       of a child that left before the expiry.
+ *   <li>In the simulator, a trader whose router was shut out while no other could be ready explains that time, but only
+ *       from when the order was seen in an archive.
  * </ul>
  *
  * <p>A fill that its venue could have been told to refuse has no excuse unless a majority of the clocks has been slow:

@@ -2,6 +2,8 @@ package io.crossvenue.lab.sim;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.virtual.Conditions;
 import io.crossvenue.virtual.Delay;
 import io.crossvenue.virtual.Machine;
@@ -31,6 +33,9 @@ import java.util.stream.Stream;
  *       and linked, leaving out a router in its {@link Displacement}; or it had a slow clock, and no majority of right ones.
  *   <li>{@code mostWereSlow}: by now, as many clocks have been slow as make a shard's majority.
  *   <li>{@code heldUp}: {@code venue, from}. Until now, some router was paused or cut off from the venue.
+ *   <li>{@code stranded}: {@code trader, from}. Until now, the trader was on a router in its {@link Displacement}, and some
+ *       shard had no majority, so that no other router was ready.
+ *   <li>{@code stored}: {@code orderId}. An order of a trader who was once stranded first reached an archive.
  *   <li>{@code killSwitch}: an operator began to turn one on, or the desk rightly stopped for a cancel by hand.
  * </ul>
  */
@@ -50,6 +55,10 @@ final class FaultRecord {
     private final Set<SimRouter> wereSlow = new HashSet<>();
     /** A machine stays here after its router has left it, since what it wrote into the cut link can still arrive. */
     private final Map<Machine, Set<Machine>> cutFromVenue = new LinkedHashMap<>();
+
+    private final Map<String, SimRouter> routersByTrader = new LinkedHashMap<>();
+    private final Set<String> onceStranded = new HashSet<>();
+    private final StoredEnds storedEnds = new StoredEnds();
 
     private long changedAt;
     private long lookedAt;
@@ -99,11 +108,29 @@ final class FaultRecord {
                     .machinesByName()
                     .forEach((name, venue) -> follow(new Spell("heldUp", "venue", name), mayHoldUp(venue)));
         }
+        if (!cluster.displacements.isEmpty()) {
+            storedEnds.look(cluster.routers, now);
+            noteStrandedTraders();
+        }
         if (!switched && world.countOf(Trouble.KILL_SWITCH) > 0) {
             switched = true;
             line("killSwitch", lookedAt);
         }
         lookedAt = now;
+    }
+
+    void traderDialled(String trader, SimRouter router) {
+        routersByTrader.put(trader, router);
+    }
+
+    void traderHeard(Order order) {
+        if (order.isFinal() && onceStranded.contains(order.key().trader())) {
+            int shard = OrderIds.shardOfContract(
+                    order.key().contract(), cluster.membership().shards());
+            storedEnds
+                    .storedAtMicros(shard, order.version())
+                    .ifPresent(t -> line("stored", t).put("orderId", order.id()));
+        }
     }
 
     /** From when all routers have surely been in touch without a break. It is not yet so if that time is still to come. */
@@ -145,6 +172,17 @@ final class FaultRecord {
         } else if (spellsSince.containsKey(spell)) {
             line(spell.event, world.wallMicros()).put(spell.key, spell.value).put("from", spellsSince.remove(spell));
         }
+    }
+
+    private void noteStrandedTraders() {
+        boolean noneIsReady = spellsSince.keySet().stream().anyMatch(spell -> spell.event.equals("noMajority"));
+        routersByTrader.forEach((trader, router) -> {
+            boolean stranded = noneIsReady && displaced.contains(router);
+            follow(new Spell("stranded", "trader", trader), stranded);
+            if (stranded) {
+                onceStranded.add(trader);
+            }
+        });
     }
 
     private void noteSlowClocks() {

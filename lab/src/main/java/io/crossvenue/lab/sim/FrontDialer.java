@@ -31,6 +31,7 @@ final class FrontDialer implements Dialer {
     private final Loop loop;
     private final List<SimRouter> routers;
     private final Habits habits;
+    private final FaultRecord faults;
 
     /** What traders do beyond the scenario, which the audit must not need to know of. */
     interface Habits {
@@ -43,14 +44,16 @@ final class FrontDialer implements Dialer {
         OrderUpdate hear(Order order);
     }
 
-    FrontDialer(Loop loop, List<SimRouter> routers, Habits habits) {
+    FrontDialer(Loop loop, List<SimRouter> routers, Habits habits, FaultRecord faults) {
         this.loop = loop;
         this.routers = routers;
         this.habits = habits;
+        this.faults = faults;
     }
 
     @Override
     public TraderLine open(int trader, int router, TraderLine.Resume resume, TraderLine.Listener listener) {
+        faults.traderDialled(Scenario.traderName(trader), routers.get(router));
         return new Line(trader, router, resume.cursor(), listener);
     }
 
@@ -120,7 +123,7 @@ final class FrontDialer implements Dialer {
                 request,
                 order -> {
                     first.run();
-                    answer.order(habits.hear(order));
+                    answer.order(hear(order));
                 },
                 refusal -> {
                     first.run();
@@ -133,6 +136,11 @@ final class FrontDialer implements Dialer {
                         case INVALID, NOT_FOUND, CONFLICT, OVERTAKEN, NOT_ALLOWED -> answer.refused(refusal.detail());
                     }
                 });
+    }
+
+    private OrderUpdate hear(Order order) {
+        faults.traderHeard(order);
+        return habits.hear(order);
     }
 
     private static io.crossvenue.core.desk.Trader viewer(PlannedOrder order) {
@@ -174,7 +182,7 @@ final class FrontDialer implements Dialer {
         @Override
         public void changed(Order order, Cursor after) {
             channel.reply(() -> {
-                listener.streamed(habits.hear(order));
+                listener.streamed(hear(order));
                 listener.reached(after.text());
             });
         }

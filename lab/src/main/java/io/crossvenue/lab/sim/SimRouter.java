@@ -66,6 +66,10 @@ final class SimRouter {
         return latest != null && latest.host.alive() ? latest : null;
     }
 
+    static Path archiveOf(int shard) {
+        return DATA.resolve("shard-" + shard).resolve("archive");
+    }
+
     /** Its archives, by folder. */
     Map<Path, OrderStore> stores() {
         return stores;
@@ -80,7 +84,7 @@ final class SimRouter {
                     .placement()
                     .replicasOf(shard)
                     .contains(settings.membership().self())) {
-                placed.remove(DATA.resolve("shard-" + shard).resolve("archive"));
+                placed.remove(archiveOf(shard));
             }
         }
         return placed;

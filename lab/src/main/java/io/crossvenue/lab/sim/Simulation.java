@@ -150,7 +150,11 @@ public final class Simulation {
         Scenario scenario = setup.scenario();
         TraderHabits habits = new TraderHabits(world, desk, cluster, checker, setup);
         TradingFloor floor = new TradingFloor(
-                scenario, TradingFloor.Plan.WHOLE, desk, new FrontDialer(desk, cluster.routers, habits), record);
+                scenario,
+                TradingFloor.Plan.WHOLE,
+                desk,
+                new FrontDialer(desk, cluster.routers, habits, faults),
+                record);
         CompletableFuture<Void> connected = floor.connect();
         if (!world.runUntil(connected::isDone, RECOVERY_LIMIT)) {
             checker.notRecovered("the traders could not connect; last failure: " + floor.lastFailure());

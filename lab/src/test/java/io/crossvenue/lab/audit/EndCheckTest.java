@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Named.named;
 
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Order L is submitted at 20 ms, in a run whose traffic lasts for a minute. */
@@ -137,6 +139,24 @@ class EndCheckTest {
     @MethodSource("excused")
     void aDelayThatNoRouterCouldAvoidPasses(RunRecords records) {
         assertThat(records.kinds(folder, Audit.Options.STRICT)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "L, 20000, L, 5100, false",
+        "L, 20000, L, 9000, true",
+        "L, 20000, another, 5100, true",
+        "L, 17000, L, 5100, true",
+        "another, 20000, L, 5100, true"
+    })
+    void aStrandedTraderExcusesOnlyTheTimeAfterItsOrderWasStored(
+            String trader, long strandedUntilMs, String order, long storedMs, boolean late) {
+        RunRecords records = ioc().simulated()
+                .fault(strandedUntilMs, "stranded", "'trader':'" + trader + "','from':30000")
+                .fault(storedMs, "stored", "'orderId':'" + order + "'");
+
+        assertThat(ends(records, 21_000).kinds(folder, Audit.Options.STRICT))
+                .isEqualTo(late ? List.of("late-final") : List.of());
     }
 
     private static RunRecords order(String terms) {

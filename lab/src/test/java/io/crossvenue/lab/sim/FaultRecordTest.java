@@ -5,6 +5,7 @@ import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.lab.policy.Policy;
 import io.crossvenue.lab.scenario.Scenario;
+import io.crossvenue.virtual.Storage;
 import io.crossvenue.virtual.World;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -102,6 +103,31 @@ class FaultRecordTest {
 
         faults.writeTo(folder.resolve("faults"));
         assertThat(Files.readString(folder.resolve("faults"))).doesNotContain("heldUp");
+    }
+
+    @Test
+    void aTraderIsStrandedOnlyOnADisplacedRouterAndWhileAShardHasNoMajority(@TempDir Path folder) throws IOException {
+        watchFor(5_000);
+        SimRouter router = cluster.routers.get(0);
+        Runnable start = router.kill();
+        SimRouter old = cluster.replaceMachine(router);
+        old.tamper(Storage::erase);
+        cluster.displacements.add(new Displacement(router, old, cluster.routers));
+        start.run();
+        watchFor(5_000);
+        faults.traderDialled("shut-out", router);
+        faults.traderDialled("elsewhere", cluster.routers.get(1));
+        router.kill();
+        old.start();
+        watchFor(4_000);
+        faults.writeTo(folder.resolve("before"));
+
+        cluster.routers.get(2).kill();
+        watchFor(100);
+
+        faults.writeTo(folder.resolve("after"));
+        assertThat(folder.resolve("before")).content().doesNotContain("stranded");
+        assertThat(folder.resolve("after")).content().contains("shut-out").doesNotContain("elsewhere");
     }
 
     private void watchFor(int millis) {
