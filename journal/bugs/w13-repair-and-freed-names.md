@@ -15,13 +15,18 @@
 
 Giving each contract a stored identity would make this exact with no history. But the contracts of released folders have none, so the repair would need both ways.
 
-**Cost.** History keeps only the count of a large change once it is 64 revisions old. So a restored shard may not learn the last result of a contract that both retired and was freed after its backup, which takes a backup older than `retentionDays`. The alert then names that contract. It also names a lost adjustment whose id was booked again or whose contract both branches have freed, with its terms, and a lost correction of a result on which the contract has since retired. Those are left to an operator. Putting such an adjustment back under a new id would double it on a shard where its contract has retired.
+**Cost.** History keeps only the count of a large change once it is 64 revisions old. So a restored shard may not learn the last result of a contract that both retired and was freed after its backup, which takes a backup older than `retentionDays`. The alert then names that contract. It also names a lost adjustment whose id was booked again or whose contract both branches have freed, with its terms, and a lost correction of a result on which the contract has since retired. Those are left to an operator.
 
 **Between the restore and the repair.** A reused id still took a lost adjustment out of a shard that had lost nothing. A freed name lost an undo's cost, or a whole adjustment, and a retirement paid a result that had been corrected. No repair can mend those, since freeing a name forgets its positions.
 So after a start with no witness, shard 0 saves no adjustment, retirement or free name until its desk has all that every other shard's has (`DeskRepair.mustPrecede`). Those get 503 while a shard is down after such a start. They wait for no venue, and a failover costs nothing.
 
 The random test of freed names had failed 13 of its first 100 seeds. Most of those had another cause: a position dropped its list of trades when it retired, so an undo gave another cost before the retirement than after it. The list now stays until the name is freed.
 
-**What is left.** Shard 0 cannot wait for every router. If all shards have lost a change, and a cut-off router's copy brings it back after the id was reused or the name freed, the alert names it, and an undo comes back without its cost. That fails 3 of 100 seeds of `soTheyDoIfACopyTurnsUpAfterShard0HasFreedNames`, which runs 12. `DeskRepairTest` has a marked test.
+**A copy that turns up late.** A restore waits for every router, unless an operator vouches that one is gone. If that one was only cut off, its copy of the desk brought lost changes back too late. An undo had no cost, and a contract had retired at a profit of $600 for a loss of $200.
 
-**Test.** `RandomRepairsTest` cuts random histories of every kind of change at every point, and fails if a kind is not drawn. `DeskRepairTest` has the clashes, and `DeskForkTest` restores shard 0 while another shard is away.
+- A leader now retires and frees nothing by itself until every router in use has told it of a copy that holds nothing more than its own desk. So after a restart with a router down, that upkeep waits until the router is back or retired.
+- A lost adjustment whose id has gone to another position comes back under an id that begins with `lost-` (`ReusedIds`). No shard has it by then, so it cannot double. If its own position has been adjusted since, it [may have been entered again](../limits-with-no-fix.md), and is only named.
+
+An operator's `admin retire` does not wait for routers, so the alert still names a correction that comes after it. A freed name's costs cannot be recalled, since its fills are gone. That shows in 3 of 100 seeds that free names before a copy turns up, which would now take a second restore, to the other branch. Sizes and cash are right there, and the alert names the contract.
+
+**Test.** `RandomRepairsTest` cuts random histories of every kind of change at every point, and fails if a kind is not drawn. `DeskRepairTest` has the clashes, `DeskForkTest` restores shard 0 while another shard is away, and `CutOffCopyTest` while a router is.

@@ -196,7 +196,7 @@ final class MissingFills implements Reconciliation.Mismatches {
         long filled = filledByChild.getOrDefault(fill.childId(), 0L);
         return !answer.doubt().isEmpty() || children.wasListed(fill, pair.venuesTrade(), filled)
                 ? answer.doubt()
-                : "%s has not listed its child to the cluster as %s, with %s filled"
+                : "%s has not listed its child to the cluster as %s, with %s filled, or has corrected a fill of it since this record was made"
                         .formatted(fill.venue(), pair.venuesTrade(), Sizes.text(filled));
     }
 

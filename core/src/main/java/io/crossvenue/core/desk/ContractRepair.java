@@ -4,7 +4,6 @@ import io.crossvenue.core.Refusal;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.money.Sizes;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -151,26 +150,12 @@ final class ContractRepair {
         List<Adjustment> wanted = lost.adjustments().all().stream()
                 .filter(adjustment -> !gone.contains(adjustment.contract()))
                 .toList();
-        Set<String> bookedAgain = nameThoseBookedAgain(draft, wanted);
         Adjustments own = draft.desk().adjustments();
         draft.restoreRows(
                 "adjustment",
                 DeskChange.Adjust::new,
-                wanted.stream()
-                        .filter(adjustment -> own.get(adjustment.id()) == null)
-                        .filter(adjustment -> !bookedAgain.contains(adjustment.originalId())));
-    }
-
-    /** Returns the ids under which shard 0 has other adjustments than these. */
-    static Set<String> nameThoseBookedAgain(RepairDraft draft, Collection<Adjustment> wanted) {
-        List<Adjustment> displaced = wanted.stream()
-                .filter(other -> {
-                    Adjustment own = draft.desk().adjustments().get(other.id());
-                    return own != null && !own.sameTermsAs(other);
-                })
-                .toList();
-        draft.leaveOut("", displaced.stream().map(ContractRepair::describe), "its id has been booked again");
-        return displaced.stream().map(Adjustment::id).collect(Collectors.toSet());
+                ReusedIds.bookable(draft, wanted, fork.atMicros()).stream()
+                        .filter(adjustment -> own.get(adjustment.id()) == null));
     }
 
     /** With enough of its terms to book it by hand. */

@@ -128,8 +128,8 @@ record FreedContract(Contract contract, Retired retirement, List<Adjustment> adj
                             group.stream().map(FreedContract::name).toList()));
         }
 
-        Stream<DeskChange> changes() {
-            return adjust.rows().isEmpty() ? Stream.of(retire, free) : Stream.of(adjust, retire, free);
+        Stream<DeskChange> changesBooking(List<Adjustment> rows) {
+            return rows.isEmpty() ? Stream.of(retire, free) : Stream.of(new DeskChange.Adjust(rows), retire, free);
         }
     }
 }

@@ -78,10 +78,11 @@ final class FreedNameRepair {
                 ended.stream().filter(this::hasRetiredOnOtherResults).map(FreedContract::name),
                 ContractRepair.RETIRED_SINCE);
         for (FreedContract.Ending ending : FreedContract.endings(kept, ended)) {
-            ContractRepair.nameThoseBookedAgain(draft, ending.adjust().rows());
+            List<Adjustment> bookable =
+                    ReusedIds.bookable(draft, ending.adjust().rows(), forkMicros);
             draft.restore(
                     RepairDraft.count(ending.free().rows(), "freed name"),
-                    new DeskChange.Together(ending.changes().toList()));
+                    new DeskChange.Together(ending.changesBooking(bookable).toList()));
         }
     }
 

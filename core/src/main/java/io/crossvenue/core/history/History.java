@@ -52,8 +52,8 @@ public interface History {
 
     boolean anyForgotten();
 
-    /** Whether the venue has listed a lost child with just these fills. */
-    boolean wasListed(LostFills fills);
+    /** Whether a venue's word has left this mark of {@link LostFills}. */
+    boolean hasLostFillsMark(long mark);
 
     /** A lost order that a venue has, and that {@link #forgottenOrder} does not know, was made by this time. 0 if there can be none. */
     long unnamedThroughMicros();

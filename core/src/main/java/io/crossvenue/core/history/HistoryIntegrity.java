@@ -501,8 +501,8 @@ public final class HistoryIntegrity implements History {
     }
 
     @Override
-    public boolean wasListed(LostFills fills) {
-        return lostFills.numberOf(fills.mark()) != 0;
+    public boolean hasLostFillsMark(long mark) {
+        return lostFills.numberOf(mark) != 0;
     }
 
     public boolean unnamed(long atMicros) {

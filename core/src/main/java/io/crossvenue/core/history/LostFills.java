@@ -9,4 +9,9 @@ public record LostFills(String childId, String venue, String symbol, Side side, 
     public long mark() {
         return Fingerprint.of(String.join(" ", childId, venue, side.name(), Long.toString(size), symbol));
     }
+
+    /** Stored beside the marks, once the venue has busted or repriced a fill of the child. Its lists show neither. */
+    public static long correctionMark(String childId, String venue) {
+        return Fingerprint.of(String.join(" ", childId, venue, "corrected"));
+    }
 }

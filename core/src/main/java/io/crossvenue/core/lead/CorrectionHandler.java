@@ -8,13 +8,16 @@ import io.crossvenue.core.correction.Stray;
 import io.crossvenue.core.gateway.CorrectionPoller;
 import io.crossvenue.core.gateway.Gateway;
 import io.crossvenue.core.gateway.StrayInquiry;
+import io.crossvenue.core.history.LostFills;
 import io.crossvenue.core.lead.jobs.LeaderListener;
 import io.crossvenue.core.lead.jobs.Proposals;
 import io.crossvenue.core.lead.routing.ChildEnds;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.CorrectionCommand;
+import io.crossvenue.core.ledger.HistoryCommand;
 import io.crossvenue.core.ledger.LateNews;
 import io.crossvenue.core.ledger.Ledger;
+import io.crossvenue.core.ledger.ShardCommand;
 import io.crossvenue.core.ledger.Trimming;
 import io.crossvenue.core.market.Moment;
 import io.crossvenue.core.order.Child;
@@ -243,6 +246,7 @@ final class CorrectionHandler {
                     : Trimming.reinstated(stored, venue, report.childId());
             Child child = order == null ? null : order.child(report.childId());
             if (order == null || child == null || !child.venue().equals(venue)) {
+                noteIfCorrected(venue, report, number);
                 unknown.run();
             } else {
                 then.accept(new Located(order, child, held == null, through));
@@ -252,6 +256,21 @@ final class CorrectionHandler {
             listener.findArchived(number, venue, report, read);
         } else {
             read.accept(null, 0L);
+        }
+    }
+
+    /** A lost child's fills may be booked from a record that is older than their correction, or may have been. */
+    private void noteIfCorrected(String venue, VenueReport.Found report, long order) {
+        if (order > 0
+                && report.executions().stream().anyMatch(each -> each.restatement() != null)
+                && proposals.propose(new HistoryCommand.NoteLostFills(
+                        List.of(LostFills.correctionMark(report.childId(), venue)), List.of(order)))
+                && ledger().history().forgot(OrderIds.parentOf(report.childId()))) {
+            proposals.propose(
+                    new ShardCommand.Alert(
+                            venue,
+                            "a fill of the lost child " + report.childId()
+                                    + " has been corrected. If it was booked as an adjustment, reconcile with a new record, and mend that"));
         }
     }
 

@@ -7,7 +7,6 @@ import static io.crossvenue.core.desk.Desks.trader;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.Fees;
 import io.crossvenue.core.Refusal;
@@ -17,8 +16,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 class DeskRepairTest {
     private static final Kill ANN = new Kill(Kill.Scope.TRADER, "ann");
@@ -232,24 +229,57 @@ class DeskRepairTest {
 
     /** Shard 0 waits for every shard, so only a router's copy can turn up this late. */
     @Test
-    void aLostAdjustmentIsNamedIfItsIdHasBeenUsedForAnotherContract() {
+    void aLostAdjustmentComesBackUnderANewIdIfItsOwnHasGoneToAnotherPosition() {
         Desk shared = after(FIRST, contract("C1", "S1"));
-        ShardBooks first = new ShardBooks(shared.history())
-                .save("olga", adjust("a1", "C1"))
-                .repair(after(shared, adjust("a1", "C0")));
+        ShardBooks lost = new ShardBooks(shared.history()).save("ann", adjust("a1", "C0"));
+        ShardBooks first = new ShardBooks(shared.history()).save("olga", adjust("a1", "C1"));
+        ShardBooks both = new ShardBooks(lost.desk().history()).save("olga", adjust("a2", "C1"));
+        DeskChange undo = new DeskChange.Adjust(
+                List.of(lost.desk().adjustments().get("a1").undo("olga")));
 
-        assertThat(first.notPutBack()).contains("adjustment a1 (800 at 0.25 for ann in C0 on A)");
+        // Each longer copy repeats what the last repair has put back.
+        for (DeskChange more : List.of(pays(10_000), undo, RETIRE, new DeskChange.FreeNames(List.of("C0")))) {
+            first.repair(lost.save("ann", more).desk());
+            both.save("ann", more);
+
+            assertThat(first.figures()).isEqualTo(both.figures());
+        }
+        assertThat(first.desk().adjustments().all())
+                .extracting(Adjustment::contract)
+                .containsExactly("C1");
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/w13-repair-and-freed-names.md", withExceptions = MultipleFailuresError.class)
-    void aLostUndoComesBackWithItsCostThoughShard0HasFreedTheName() {
-        ShardBooks healthy = retiredFlat().save("olga", UNDO_SALE);
-        ShardBooks first = freedAndRepaired(healthy);
+    void soDoesOneWhoseContractTheLostRevisionsHaveFreed() {
+        Desk shared = after(FIRST, contract("C1", "S1"));
+        ShardBooks lost = new ShardBooks(shared.history())
+                .save("ann", adjust("a1", "C0"))
+                .save("ann", pays(10_000))
+                .save("ann", RETIRE)
+                .save("ann", new DeskChange.FreeNames(List.of("C0")));
 
-        assertSoftly(promise -> promise.assertThat(first.books()).isEqualTo(healthy.books()));
+        ShardBooks first = new ShardBooks(shared.history())
+                .save("olga", adjust("a1", "C1"))
+                .repair(lost.desk());
+
+        assertThat(first.figures())
+                .isEqualTo(lost.save("olga", adjust("a1", "C1")).figures());
+        assertThat(first.notPutBack()).isEmpty();
     }
 
+    @Test
+    void itIsOnlyNamedIfItMayHaveBeenEnteredAgain() {
+        Desk shared = after(FIRST, contract("C1", "S1"));
+        ShardBooks first = new ShardBooks(shared.history())
+                .save("olga", adjust("a1", "C1"))
+                .save("olga", adjust("a2", "C0"))
+                .repair(after(shared, adjust("a1", "C0")));
+
+        assertThat(first.notPutBack()).contains("adjustment a1 (800 at 0.25 for ann in C0 on A)");
+        assertThat(first.ledger.positions().of("ann", "C0").size()).isEqualTo(800_00);
+    }
+
+    /** Routers free no name while a copy is out of reach, so this takes a second restore, to the other branch. */
     @Test
     void aLostUndoKeepsItsSizeAndTheAlertSaysIfItsCostIsGone() {
         ShardBooks healthy = retiredFlat().save("olga", UNDO_SALE);

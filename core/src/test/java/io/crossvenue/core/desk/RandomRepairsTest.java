@@ -1,13 +1,11 @@
 package io.crossvenue.core.desk;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -15,8 +13,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** Random histories of the desk, cut at every point as by a restore, and repaired. */
 class RandomRepairsTest {
@@ -117,24 +113,20 @@ class RandomRepairsTest {
         }
     }
 
-    /** Shard 0 waits for every shard, but not for a router that has only a copy of the desk. */
+    /**
+     * Routers free no name while a copy of the desk is out of reach, so this takes a second restore, to the other branch.
+     * A freed name's costs are gone, so the alert must name each contract whose books can differ.
+     */
     @ParameterizedTest
-    @MethodSource("seeds")
-    void soTheyDoIfACopyTurnsUpAfterShard0HasFreedNames(int seed) {
-        repairsAfterFreeing(seed).forEach(each -> assertSame(each.payable, each.repaired, "shard 0", each.cut));
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "Neither branch has the result that would pay it",
-            withExceptions = MultipleFailuresError.class)
-    void aLostAdjustmentComesBackThoughBothBranchesHaveFreedItsName() {
-        Optional<Freed> wrong = seeds().boxed()
-                .flatMap(seed -> repairsAfterFreeing(seed).stream())
-                .filter(each -> !each.repaired.books().equals(each.uncut.books()))
-                .findFirst();
-
-        assertSoftly(promise -> promise.assertThat(wrong).isEmpty());
+    @MethodSource("manySeeds")
+    void whatACopyBringsAfterShard0HasFreedNamesIsPutBackOrNamed(int seed) {
+        for (Freed each : repairsAfterFreeing(seed)) {
+            assertThat(rows(each.repaired.desk())).hasSameElementsAs(rows(each.payable.desk()));
+            if (!each.repaired.books().equals(each.payable.books())) {
+                assertThat(each.repaired.notPutBack()).as("cut at %d", each.cut).contains("the earlier costs in");
+                assertThat(each.repaired.sizesAndCash()).isEqualTo(each.payable.sizesAndCash());
+            }
+        }
     }
 
     private static List<Revision> lostBranch(List<Revision> all, int cut) {
@@ -142,7 +134,7 @@ class RandomRepairsTest {
     }
 
     /** @param payable the uncut books, less the adjustments on names that both branches have freed */
-    private record Freed(int cut, ShardBooks repaired, ShardBooks uncut, ShardBooks payable) {}
+    private record Freed(int cut, ShardBooks repaired, ShardBooks payable) {}
 
     /** It also checks the alert, and a shard that lost nothing. */
     private static List<Freed> repairsAfterFreeing(int seed) {
@@ -162,7 +154,7 @@ class RandomRepairsTest {
             List<Adjustment> unpayable = new ArrayList<>();
             ShardBooks expected = withoutLateAdjustments(lost, cut, stillTaken.get(false), unpayable);
 
-            repairs.add(new Freed(cut, first, uncut, expected.save(Revision.UPKEEP, rest)));
+            repairs.add(new Freed(cut, first, expected.save(Revision.UPKEEP, rest)));
             assertThat(unpayable).allMatch(each -> first.notPutBack().contains(ContractRepair.describe(each)));
             assertSame(uncut, new ShardBooks(lost).adopt(first.desk()), "a shard that lost nothing", cut);
         }

@@ -55,6 +55,31 @@ final class ShardBooks {
                 .reduce("", String::concat);
     }
 
+    /** What each trader holds on each venue, and all of that trader's cash. */
+    Map<String, Long> sizesAndCash() {
+        Map<String, Long> all = new TreeMap<>();
+        for (String trader : RandomHistory.TRADERS) {
+            all.put(trader, ledger.positions().view(trader).retired().cashMicros());
+            for (String contract : ledger.positions().contracts()) {
+                ledger.positions().of(trader, contract).parts().forEach(part -> {
+                    all.merge(trader, part.cashMicros(), Long::sum);
+                    all.put(
+                            String.join(" ", trader, contract, part.venue()),
+                            part.cost().size());
+                });
+            }
+        }
+        all.values().removeIf(amount -> amount == 0);
+        return all;
+    }
+
+    /** The books without the positions' rows, which also say when and in what order each trade was booked. */
+    Map<String, Object> figures() {
+        Map<String, Object> figures = books();
+        figures.keySet().removeIf(name -> name.contains(" in "));
+        return figures;
+    }
+
     /** Each trader's positions, those that statements still need, and the lasting total. */
     Map<String, Object> books() {
         Map<String, Object> books = new TreeMap<>();

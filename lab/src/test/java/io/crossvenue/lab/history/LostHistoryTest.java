@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.crossvenue.core.Refusal.Kind;
 import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.desk.DeskChange;
@@ -20,13 +21,19 @@ import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.platform.Disk;
 import io.crossvenue.router.ArchiveOptions;
+import io.crossvenue.venue.config.Fault;
+import io.crossvenue.venue.config.Faults;
+import io.crossvenue.venue.config.VenueEvent;
 import io.crossvenue.virtual.Storage;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The venues remember children that a cluster has forgotten, so no id may be given out again, and no submit taken again. */
 class LostHistoryTest {
@@ -65,6 +72,30 @@ class LostHistoryTest {
                 .filteredOn(fills ->
                         routers.ask(front -> front.checkLostFills(fills).handle((listed, refusal) -> refusal == null)))
                 .containsExactly(truth);
+    }
+
+    /** The correction comes before the restore, or long after the venue has listed the child. */
+    @ParameterizedTest
+    @CsvSource({"BUST, 100", "BUST, 60000", "PRICE_CORRECTION, 100", "PRICE_CORRECTION, 60000"})
+    void aLostChildsFillsNoLongerPassOnceItsVenueHasCorrectedOne(Fault correction, double lateMs) {
+        routers.trade("kept", 7);
+        List<Storage.Image> backups = backUp();
+        Faults late = new ObjectMapper().convertValue(Map.of("lateMs", List.of(lateMs, lateMs)), Faults.class);
+        routers.play(new VenueEvent.SetFaults(late.with(correction, 1), 1.0));
+        String lost = routers.trade("forgotten", 7).children().get(0).id();
+        routers.runFor(1_000);
+        restore(backups);
+        routers.runFor(120_000);
+        routers.leader().host.kill();
+        routers.awaitReady();
+        LostFills exported = new LostFills(lost, "alder", "C0", Side.BUY, 7_00);
+
+        assertThat(routers.<String>ask(
+                        front -> front.checkLostFills(exported).handle((listed, refusal) -> String.valueOf(refusal))))
+                .contains("alder has corrected a fill");
+        assertThat(routers.ask(front -> front.health(0)).alerts())
+                .filteredOn(alert -> alert.text().contains("has been corrected"))
+                .hasSize(1);
     }
 
     @Test

@@ -187,7 +187,7 @@ final class Routers {
                 .orElseThrow();
     }
 
-    private static Routers trading(long seed, Finality finality, ArchiveOptions archive, int shards, int count) {
+    static Routers trading(long seed, Finality finality, ArchiveOptions archive, int shards, int count) {
         return trading(seed, finality, archive, shards, count, router -> new FixAdapter(), "alder");
     }
 

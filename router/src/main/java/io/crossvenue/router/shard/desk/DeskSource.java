@@ -13,8 +13,10 @@ import io.crossvenue.router.call.DeskNews;
 import io.crossvenue.router.call.Inbox;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -36,6 +38,9 @@ public final class DeskSource {
 
     private final Set<Reader> readers = new LinkedHashSet<>();
     private final Set<Link> links = new LinkedHashSet<>();
+    /** The version that each router last said it has. */
+    private final Map<Integer, DeskVersion> copies = new HashMap<>();
+
     private boolean due;
 
     public DeskSource(Loop loop, int shard, Supplier<Desk> desk, BooleanSupplier leads) {
@@ -63,6 +68,13 @@ public final class DeskSource {
     /** Has every router replace its copy. This replica's desk must be empty from now until it has recovered. */
     public void disown() {
         List.copyOf(links).forEach(link -> link.send(Codec.encode(new DeskNews.Disowned())));
+    }
+
+    /** Whether each of these routers has told this replica of its copy, and none has a revision that is missing here. */
+    public boolean hasCopiesOf(List<Integer> routers) {
+        return routers.stream()
+                .map(copies::get)
+                .allMatch(copy -> copy != null && desk.get().past().supersedes(copy));
     }
 
     public Link.Handler accept() {
@@ -108,6 +120,7 @@ public final class DeskSource {
 
         private void await(Link link, DeskVersion version, boolean doubted) {
             has = version;
+            copies.put(link.router(), version);
             doubts = doubted;
             slices.clear();
             waiting = link;

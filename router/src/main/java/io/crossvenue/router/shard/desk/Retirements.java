@@ -19,12 +19,14 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
  * Asks shard 0 to retire this shard's contracts once they have been resolved for as long as orders are kept, and later to
- * free their names. It asks again until the desk shows that.
+ * free their names. It asks again until the desk shows that. No repair can take either back, so both wait for any router
+ * that may hold changes to the desk which a restore has lost.
  */
 public final class Retirements {
     private static final long BUSY_EVERY_MILLIS = 1_000;
@@ -36,9 +38,17 @@ public final class Retirements {
     private final Ledger committed;
     private final Market market;
     private final ArchiveLookup lookup;
+    private final BooleanSupplier hasEveryCopy;
     private final long retentionMillis;
 
-    public Retirements(RouterContext context, LeaderTerm term, Ledger committed, Market market, ArchiveLookup lookup) {
+    public Retirements(
+            RouterContext context,
+            LeaderTerm term,
+            Ledger committed,
+            Market market,
+            ArchiveLookup lookup,
+            BooleanSupplier hasEveryCopy) {
+        this.hasEveryCopy = hasEveryCopy;
         this.context = context;
         this.term = term;
         this.committed = committed;
@@ -60,6 +70,10 @@ public final class Retirements {
     }
 
     private void retire() {
+        if (!hasEveryCopy.getAsBoolean()) {
+            lookIn(BUSY_EVERY_MILLIS);
+            return;
+        }
         Predicate<String> due = name -> market.keeps(name) && isDue(name);
         find(committed.desk().ends().resolved(), due, found -> {
             // The desk may have changed during the search, and the request must be true of the version that it names.

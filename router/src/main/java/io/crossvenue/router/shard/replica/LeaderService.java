@@ -30,6 +30,7 @@ import io.crossvenue.router.shard.leader.Quarantines;
 import io.crossvenue.router.shard.leader.RouterContext;
 import io.crossvenue.router.shard.reads.CommittedLedger;
 import io.crossvenue.router.shard.reads.SharedConfirmations;
+import java.util.function.BooleanSupplier;
 
 /** Takes the fronts' calls for one term, and hands each to the part that answers it. */
 final class LeaderService {
@@ -44,7 +45,13 @@ final class LeaderService {
     private final DeskWait deskWait;
     private final CallHandlers handlers = new CallHandlers();
 
-    LeaderService(RouterContext context, LeaderTerm term, Ledger committed, Market market, Archive archive) {
+    LeaderService(
+            RouterContext context,
+            LeaderTerm term,
+            Ledger committed,
+            Market market,
+            Archive archive,
+            BooleanSupplier hasEveryCopy) {
         this.context = context;
         this.term = term;
         this.committed = committed;
@@ -63,7 +70,7 @@ final class LeaderService {
         history = new HistoryCheck(context, term, committed, lookup);
         desk = new DeskKeeper(context, term, history.reopening());
         new ReportedResults(context, term, committed, market).start();
-        new Retirements(context, term, committed, market, lookup).start();
+        new Retirements(context, term, committed, market, lookup, hasEveryCopy).start();
         new PositionCarrier(term, lookup).start();
         new Quarantines(context, term, committed, lookup, history::unknownChild).start();
         queue = new OrderQueue<>(term, context.settings().answers().queue(), term.reports::lastedNs, new Queued());

@@ -22,6 +22,7 @@ import io.crossvenue.replication.Replica;
 import io.crossvenue.replication.ReplicaStatus;
 import io.crossvenue.replication.StateMachine;
 import io.crossvenue.replication.node.Replication;
+import io.crossvenue.replication.peer.CurrentPlacement;
 import io.crossvenue.router.Codec;
 import io.crossvenue.router.RouterEvent;
 import io.crossvenue.router.archive.Archive;
@@ -70,6 +71,7 @@ public final class Shard implements StateMachine {
     private final ShardFeeds feeds;
     private final Effects effects = new Effects();
     private final DeskSource deskSource;
+    private final CurrentPlacement placement;
     private final ReplicaReads reads;
     private final FrontLinks fronts;
     private final VenueReach reach;
@@ -103,6 +105,7 @@ public final class Shard implements StateMachine {
         archive.restored(0);
         market = new Market(ids.shard(), context.settings().membership().shards());
         feeds = routerFeeds.join(loop, market);
+        placement = replication.peers().placement();
         deskSource = new DeskSource(loop, ids.shard(), this::soundDesk, () -> service != null);
         reach = new VenueReach(
                 loop,
@@ -116,7 +119,7 @@ public final class Shard implements StateMachine {
         context.speed()
                 .listen(figures -> loop.execute(() -> slowLeader.consider(
                         figures,
-                        replication.peers().placement().get().replicasOf(ids.shard()),
+                        placement.get().replicasOf(ids.shard()),
                         service == null ? null : service.term,
                         replica())));
         Executor sliced = new SlicedTasks(loop);
@@ -277,7 +280,13 @@ public final class Shard implements StateMachine {
     }
 
     private void serve(LeaderTerm term) {
-        LeaderService leading = new LeaderService(context, term, ledger, market, archive);
+        LeaderService leading = new LeaderService(
+                context,
+                term,
+                ledger,
+                market,
+                archive,
+                () -> deskSource.hasCopiesOf(placement.get().inUse()));
         service = leading;
         leading.history.reopening().onChange(fronts::announce);
         if (outages.unhandled()) {

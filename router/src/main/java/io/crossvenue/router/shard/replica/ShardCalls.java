@@ -67,7 +67,10 @@ record ShardCalls(
 
     private void checkLostFills(Caller caller, Call.CheckLostFills check) {
         LostFills fills = check.fills();
-        if (!term.leader.ahead().history().wasListed(fills)) {
+        History history = term.leader.ahead().history();
+        if (history.hasLostFillsMark(LostFills.correctionMark(fills.childId(), fills.venue()))) {
+            throw new Refusal(Refusal.Kind.CONFLICT, fills.venue() + " has corrected a fill of that child");
+        } else if (!history.hasLostFillsMark(fills.mark())) {
             throw new Refusal(
                     Refusal.Kind.CONFLICT,
                     fills.venue() + " has not listed a lost child with that id, symbol, side and filled size");

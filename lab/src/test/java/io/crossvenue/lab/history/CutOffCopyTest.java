@@ -1,0 +1,88 @@
+package io.crossvenue.lab.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossvenue.core.desk.Adjustment;
+import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.Finality;
+import io.crossvenue.core.desk.Payout;
+import io.crossvenue.core.desk.Retired;
+import io.crossvenue.core.money.Sizes;
+import io.crossvenue.router.ArchiveOptions;
+import io.crossvenue.router.front.Front;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The only shard is restored, and an operator vouches that a router is gone. It is only cut off, and has the lost changes. */
+class CutOffCopyTest {
+    private static final long RETENTION_MILLIS = 20_000;
+
+    private final Routers routers = fourRouters();
+
+    @Test
+    void noNameIsFreedBeforeALostUndoIsBack() {
+        Adjustment sale = adjustment("sold", -800, 4_000);
+        change(new DeskChange.Adjust(List.of(adjustment("bought", 800, 2_500))));
+        change(new DeskChange.Adjust(List.of(sale)));
+        change(new DeskChange.Retire(List.of(new Retired("C0", 0))));
+
+        loseForAWhile(new DeskChange.Adjust(List.of(sale.undo("operator"))));
+
+        assertThat(books().rows())
+                .singleElement()
+                .satisfies(row -> assertThat(row.basisMicros()).isEqualTo(200_000_000));
+    }
+
+    @Test
+    void noContractRetiresBeforeALostCorrectionOfItsResultIsBack() {
+        change(new DeskChange.Adjust(List.of(adjustment("bought", 800, 2_500))));
+        change(pays(10_000));
+
+        loseForAWhile(pays(0));
+
+        assertThat(books().retired().realizedMicros()).isEqualTo(-200_000_000);
+    }
+
+    private void loseForAWhile(DeskChange lost) {
+        routers.runFor(1_000);
+        List<Routers.Node> replicas = routers.nodes.subList(0, 3);
+        List<FolderBackup> backups = replicas.stream()
+                .map(node -> FolderBackup.of(node, Path.of("/data/shard-0")))
+                .toList();
+        change(lost);
+        routers.runFor(500);
+        routers.partition(routers.nodes.get(3));
+        replicas.forEach(node -> node.machine.powerOff());
+        backups.forEach(FolderBackup::restoreAndStart);
+        routers.runFor(2_000);
+        replicas.forEach(node -> {
+            var unused = node.router.vouchWithout(3);
+        });
+        routers.await(() -> replicas.stream().anyMatch(Routers.Node::leads));
+        routers.runFor(3 * RETENTION_MILLIS);
+        routers.world.healAll();
+        routers.runFor(10_000);
+    }
+
+    private Front.PositionPage books() {
+        return routers.ask(front -> front.positions("ann", "", "", 10));
+    }
+
+    private void change(DeskChange change) {
+        routers.ask(front -> front.change("operator", change));
+    }
+
+    private static DeskChange pays(int price) {
+        return new DeskChange.Resolve(List.of(new Payout("C0", "", price, false, 0)));
+    }
+
+    private static Adjustment adjustment(String id, long size, int price) {
+        return new Adjustment(id, "ann", "C0", "alder", Sizes.of(size), price, 0, "", "operator", 0);
+    }
+
+    private static Routers fourRouters() {
+        ArchiveOptions archive = ArchiveOptions.DEFAULT.withRetentionMillis(RETENTION_MILLIS);
+        return Routers.trading(1, Finality.ORDERED, archive, 1, 4);
+    }
+}
