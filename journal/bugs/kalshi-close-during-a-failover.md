@@ -6,8 +6,10 @@
 
 **Cause.** It looked for the cause in one read of the market, which was cached.
 
-**Fix.** The close also counts if the router's feed has heard it, or if the market's scheduled close has passed. If the feed was cut off too at an early close, the cached read is still believed. Waiting out the cache would hold up every list after a reconnection by 15 s, so that part is open.
+**Fix.** The close also counts if the router's feed has heard it, or if the market's scheduled close has passed.
 
-**Cost.** None.
+**If the feed was cut off too.** A cancel that only a read shows, from a time that the feed did not follow, is judged once it is 6 s old. Kalshi caches for 5 s. Holding its page would hold up every list after a break. So the list shows it as `cause-awaited`, which settles nothing, and queries about it are unclear meanwhile. The router's own cancels do not wait. It logs no new one for such a child: in a first version, its withdrawal after a silent feed passed for the cause.
 
-**Test.** `KalshiFaultsTest.aCloseOnTheFeedExplainsACancelThoughReadsStillShowTheMarketOpen`, and a marked test beside it.
+**Cost.** A cancel by hand, or a pull's, in the last 6 s of such a break is acted on up to 6 s later. Its child holds its size meanwhile.
+
+**Test.** `KalshiFaultsTest.aCloseOnTheFeedExplainsACancelThoughReadsStillShowTheMarketOpen`, and the two tests after it.

@@ -70,6 +70,8 @@ final class ChildWatch extends Inquiry {
     boolean absent;
     /** A list has given it an impossible size, so no list settles it. */
     boolean listedImpossibly;
+    /** Its venue has shown it as cancelled, and has yet to show why. */
+    boolean causeAwaited;
     /** Which of this leader's logons, counted from 1, last sent the child or saw it live. */
     int liveInLogon;
 

@@ -188,7 +188,11 @@ final class ReplyJudge {
 
     private void unclear(@Nullable ChildWatch watch, VenueReport.Unclear reply) {
         trouble(reply.trouble(), reply.about() == About.QUERY, reply.atMicros());
-        if (reply.about() != About.QUERY) {
+        if (reply.about() == About.CAUSE) {
+            if (watch != null) {
+                watch.causeAwaited = true;
+            }
+        } else if (reply.about() != About.QUERY) {
             listener.count(reply.about() == About.CANCEL ? RoutingEvent.CANCEL_REFUSED : RoutingEvent.OUTCOME_VAGUE);
             if (watch != null) {
                 reductions.giveUp(watch, watch.reducingTo);
@@ -239,6 +243,9 @@ final class ReplyJudge {
     }
 
     void logCancel(ChildWatch watch) {
+        if (watch.causeAwaited) {
+            return; // Ours would pass for the cause, and hide a person's cancel.
+        }
         listener.logCancel(watch.order, venue, watch.venueOrder.childId(), () -> poller.cancels.cancel(watch));
     }
 }

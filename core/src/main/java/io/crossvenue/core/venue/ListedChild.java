@@ -10,6 +10,9 @@ import io.crossvenue.core.order.Side;
  */
 public record ListedChild(
         String childId, String symbol, Side side, boolean open, String reason, long filled, long size) {
+    /** The reason of a cancel whose cause will be known within seconds. The router asks about such a child until it hears that. */
+    public static final String CAUSE_AWAITED = "cause-awaited";
+
     public ListedChild {
         childId = StorableText.of(childId);
     }

@@ -88,7 +88,9 @@ public sealed interface VenueReport {
     enum About {
         ORDER,
         CANCEL,
-        QUERY
+        QUERY,
+        /** A query about a child that a list would show with {@link ListedChild#CAUSE_AWAITED}. */
+        CAUSE
     }
 
     /** What a reply says of the venue as a whole. */

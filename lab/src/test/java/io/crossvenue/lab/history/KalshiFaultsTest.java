@@ -1,7 +1,6 @@
 package io.crossvenue.lab.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.market.Book;
@@ -23,8 +22,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** The real adapter on a venue that speaks Kalshi's protocol, while routers fail. */
 class KalshiFaultsTest {
@@ -125,25 +122,67 @@ class KalshiFaultsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "CancelCauses believes a cached read", withExceptions = MultipleFailuresError.class)
     void soDoesOneThatTheFeedMissed() {
         AtomicBoolean cached = new AtomicBoolean(true);
-        KalshiFront.rewriteAnswers(
-                routers, answer -> cached.get() ? stillOpen(answer).replace("event_type", "lost_event") : answer);
-        routers.restartVenueWith(Map.of("protocol", "kalshi"));
+        restartVenueBehind(answer -> cached.get() ? stillOpen(answer) : answer);
+        routers.rest("resting");
+
+        routers.play(new VenueEvent.Cut(1.0));
+        routers.play(new VenueEvent.FeedFreeze(3.0));
+        routers.runFor(200);
+        routers.play(new VenueEvent.Close("C0"));
+        routers.runFor(5_000);
+        cached.set(false);
+        routers.runFor(30_000);
+
+        assertThat(routers.order("resting").children())
+                .extracting(Child::reason)
+                .containsExactly("closed");
+    }
+
+    /** A long silence of the feed gives the router a reason of its own to cancel. */
+    @ParameterizedTest
+    @ValueSource(doubles = {3, 20})
+    void aCancelByHandThatBothStreamsMissedStillEndsItsOrder(double feedSilentSec) {
         routers.runFor(10_000);
         routers.rest("resting");
 
         routers.play(new VenueEvent.Cut(1.0));
-        routers.runFor(200);
-        routers.play(new VenueEvent.Close("C0"));
-        routers.runFor(4_000);
-        cached.set(false);
-        routers.runFor(30_000);
+        routers.play(new VenueEvent.FeedFreeze(feedSilentSec));
+        routers.play(new VenueEvent.CancelByHand(null));
+        routers.runFor(8_000);
 
-        List<Child> children = routers.order("resting").children();
-        assertSoftly(promise ->
-                promise.assertThat(children).extracting(Child::reason).containsExactly("closed"));
+        assertThat(routers.order("resting").stop()).isEqualTo(Stop.OPERATOR);
+        assertThat(routers.childrenAtVenue()).isOne();
+        assertThat(kills(routers.leader())).isEmpty();
+    }
+
+    /** Kalshi cancels a paused market's orders when it reactivates it. Such a cancel looks like one by hand. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anOrderRestsAgainAfterItsMarketIsReactivated(boolean onlyAReadShowsTheCancel) {
+        AtomicBoolean paused = new AtomicBoolean();
+        restartVenueBehind(
+                answer -> paused.get() ? answer.replace("\"status\":\"active\"", "\"status\":\"inactive\"") : answer);
+        routers.rest("resting");
+        paused.set(true);
+        routers.runFor(20_000);
+
+        if (onlyAReadShowsTheCancel) {
+            routers.play(new VenueEvent.Cut(10.0));
+        }
+        routers.play(new VenueEvent.CancelByHand(null));
+        paused.set(false);
+        routers.runFor(20_000);
+
+        assertThat(routers.order("resting").children())
+                .extracting(Child::reason)
+                .containsExactly("halted", "");
+        assertThat(routers.liveAtVenue()).isOne();
+
+        routers.play(new VenueEvent.CancelByHand(null));
+        routers.runFor(3_000);
+        assertThat(routers.order("resting").stop()).isEqualTo(Stop.OPERATOR);
     }
 
     @ParameterizedTest
@@ -217,6 +256,12 @@ class KalshiFaultsTest {
 
     private static String stillOpen(String answer) {
         return answer.replace("\"status\":\"closed\"", "\"status\":\"active\"");
+    }
+
+    private void restartVenueBehind(UnaryOperator<String> rule) {
+        KalshiFront.rewriteAnswers(routers, rule);
+        routers.restartVenueWith(Map.of("protocol", "kalshi"));
+        routers.runFor(10_000);
     }
 
     private void reconnectThrough(UnaryOperator<String> rule) {

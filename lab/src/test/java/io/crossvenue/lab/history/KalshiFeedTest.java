@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.crossvenue.adapter.FeedSession;
+import io.crossvenue.adapter.FeedSession.SymbolState;
 import io.crossvenue.adapter.VenueAccess;
 import io.crossvenue.adapter.VenueAddress;
 import io.crossvenue.core.desk.ListingTerms;
@@ -24,11 +25,16 @@ import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The adapter's feed alone, on a still market whose changes trail the engine. */
 class KalshiFeedTest implements FeedSession.Listener {
@@ -43,11 +49,14 @@ class KalshiFeedTest implements FeedSession.Listener {
     private final List<Long> caughtUpAtEachChange = new ArrayList<>();
     private final List<Integer> resolved = new ArrayList<>();
     private final List<Boolean> halts = new ArrayList<>();
+    private final Map<Integer, SymbolState> states = new HashMap<>();
+    private final Map<Integer, ListingTerms> terms = new HashMap<>();
     private Map<Integer, String> symbols = Map.of(0, "C0");
     private FeedSession feed;
     private long caughtUpMicros;
     private String closedBecause = "";
     private Runnable beforeSubscribing = () -> {};
+    private UnaryOperator<String> rewrite = UnaryOperator.identity();
 
     @Test
     void itNeverPassesAChangeThatIsOnItsWayThoughTheLagVaries() {
@@ -58,8 +67,7 @@ class KalshiFeedTest implements FeedSession.Listener {
                     new ObjectMapper().convertValue(Map.of("feedLagMs", 120 + size % 2 * 30), SettingsChange.class),
                     null));
             long changedAt = world.wallMicros();
-            OtherOrders book = new OtherOrders(List.of(), List.of(new OtherOrders.Order(new BigDecimal("0.50"), size)));
-            venue.loop().execute(() -> venue.setBook("C0", book));
+            offer(size);
             world.runFor(Duration.ofMillis(607));
             assertThat(caughtUpMicros).isGreaterThan(changedAt);
             // Until its first change, a feed cannot know its lag.
@@ -91,7 +99,7 @@ class KalshiFeedTest implements FeedSession.Listener {
                 .convertValue(Map.of("do", "resolve", "contract", "C2500", "payout", "0"), VenueEvent.class));
 
         resolved.clear();
-        symbols = IntStream.range(0, MARKETS).boxed().collect(Collectors.toMap(key -> key, key -> "C" + key));
+        symbols = first(MARKETS);
         open();
         world.runFor(Duration.ofSeconds(5));
 
@@ -112,6 +120,105 @@ class KalshiFeedTest implements FeedSession.Listener {
         assertThat(halts).containsExactly(true, false);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"429", "503"})
+    void aNewOrderInABookEndsAHaltWhileTheStatusCannotBeRead(String status) {
+        open();
+        play(new VenueEvent.Halt(10.0));
+        world.runFor(Duration.ofSeconds(3));
+        rewrite = answer -> answer.contains("trading_active") ? answer.replaceFirst("200", status) : answer;
+        world.runFor(Duration.ofSeconds(8));
+        assertThat(halts).containsExactly(true);
+
+        offer(10);
+        world.runFor(Duration.ofSeconds(1));
+
+        assertThat(halts).containsExactly(true, false);
+        assertThat(states).containsEntry(0, SymbolState.OPEN);
+    }
+
+    /** Kalshi shows an exchange shard in that way if it has failed to read that one's status. */
+    @Test
+    void oneReadingOfAnotherExchangeShardAsInactiveIsNoPause() {
+        symbols = first(2);
+        open();
+        states.clear();
+        rewrite = answer -> {
+            if (answer.contains("trading_active")) {
+                rewrite = UnaryOperator.identity();
+            }
+            return answer.replaceFirst("(?s)(.*\"trading_active\":)true", "$1false");
+        };
+
+        world.runFor(Duration.ofSeconds(5));
+
+        assertThat(states).isEmpty();
+    }
+
+    /** Each mistake is in C0's part of an answer, which is the first. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            "markets"            | "step":"0.0100"    | "step":"0.00001"  | PAUSED
+            "markets"            | "step":"0.0100"    | "step":0.01       | PAUSED
+            "markets"            | "event_ticker"     | "other"           | PAUSED
+            "markets"            | "status"           | "other"           | UNLISTED
+            "markets"            | "ticker"           | "other"           | UNLISTED
+            "markets"            | "status":"active"  | "status":"determined","settlement_value_dollars":"7" | CLOSED
+            "market_ticker":"C0" | "0.5000"           | "0.500001"        | PAUSED
+            "events"             | "series_ticker"    | "other"           | OPEN
+            """)
+    void aMalformedMarketStopsNoOther(String inAnswersWith, String right, String wrong, SymbolState state) {
+        offer(10);
+        rewrite = answer -> answer.contains(inAnswersWith) ? answer.replaceFirst(right, wrong) : answer;
+        symbols = first(2);
+        open();
+        offer(20);
+        world.runFor(Duration.ofSeconds(1));
+
+        assertThat(closedBecause).isEmpty();
+        assertThat(states).isEqualTo(Map.of(0, state, 1, SymbolState.OPEN));
+        assertThat(resolved).isEmpty();
+    }
+
+    @Test
+    void aSubscriptionThatCameTooFastIsRepeated() {
+        List<String> refusals = new ArrayList<>();
+        rewrite = answer -> {
+            if (answer.contains("\"code\":27")) {
+                refusals.add(answer);
+            }
+            return answer;
+        };
+        symbols = first(MARKETS);
+        open();
+        world.runFor(Duration.ofSeconds(3));
+
+        assertThat(refusals).isNotEmpty();
+        assertThat(closedBecause).isEmpty();
+        assertThat(states.values()).hasSize(MARKETS).containsOnly(SymbolState.OPEN);
+    }
+
+    @Test
+    void anEventsNewFeeCountsAsSoonAsTheStreamTellsOfIt() {
+        open();
+        rewrite = answer -> !answer.contains("\"type\":\"ok\"") ? answer : """
+                {"type": "event_fee_update",
+                 "msg": {"event_ticker": "SIM-EVENT", "fee_type_override": "quadratic", "fee_multiplier_override": 2}}""";
+
+        world.runFor(Duration.ofMillis(400));
+
+        assertThat(terms.get(0).fee().taker().quadratic()).isEqualTo(140_000);
+    }
+
+    private static Map<Integer, String> first(int markets) {
+        return IntStream.range(0, markets).boxed().collect(Collectors.toMap(key -> key, key -> "C" + key));
+    }
+
+    private void offer(int size) {
+        OtherOrders book = new OtherOrders(List.of(), List.of(new OtherOrders.Order(new BigDecimal("0.50"), size)));
+        venue.loop().execute(() -> venue.setBook("C0", book));
+    }
+
     private void open() {
         Host host = world.machine("router of " + symbols.size()).start();
         Loop loop = host.newLoop("feeds");
@@ -120,7 +227,12 @@ class KalshiFeedTest implements FeedSession.Listener {
                 config.fix(),
                 config.feed(),
                 PublishedTerms.of(config, Path.of("/key.pem")).settings());
-        VenueAccess access = new VenueAccess(address, loop, host.network(null), "", loop::wallMicros);
+        VenueAccess access = new VenueAccess(
+                address,
+                loop,
+                KalshiFront.rewritingAnswers(host.network(null), answer -> rewrite.apply(answer)),
+                "",
+                loop::wallMicros);
         loop.execute(
                 () -> feed = new KalshiAdapter(SigningKey.ofPem(DeskKey.privatePem(config))).openFeed(access, this));
         world.runFor(Duration.ofMillis(500));
@@ -153,10 +265,14 @@ class KalshiFeedTest implements FeedSession.Listener {
     public void opened() {}
 
     @Override
-    public void reset(int key, FeedSession.SymbolState state) {}
+    public void reset(int key, SymbolState state) {
+        states.put(key, state);
+    }
 
     @Override
-    public void terms(int key, ListingTerms terms) {}
+    public void terms(int key, ListingTerms latest) {
+        terms.put(key, latest);
+    }
 
     @Override
     public void resolved(int key, int payout) {

@@ -3,6 +3,7 @@ package io.crossvenue.lab.history;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.crossvenue.platform.Connection;
+import io.crossvenue.platform.Network;
 import java.nio.ByteBuffer;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
@@ -12,6 +13,8 @@ import java.util.regex.Pattern;
 final class KalshiFront {
     private static final Pattern HEAD = Pattern.compile("(?is).*?(?:content-length: (\\d+).*?)?\r\n\r\n");
 
+    private static final char LONG_FRAME = 126;
+
     private final UnaryOperator<String> rule;
     private String held = "";
     private boolean upgraded;
@@ -20,29 +23,65 @@ final class KalshiFront {
         this.rule = rule;
     }
 
-    /** It applies to connections that are made from now on. A body must keep its length. */
+    /** It applies to connections that are made from now on. It gets each whole HTTP answer, and each frame's text. */
     static void rewriteAnswers(Routers routers, UnaryOperator<String> rule) {
         routers.nodes.forEach(node -> node.faults.dialsWith = handler -> new KalshiFront(rule).before(handler));
+    }
+
+    static Network rewritingAnswers(Network network, UnaryOperator<String> rule) {
+        return FaultyAdapter.proxy(Network.class, (proxy, method, given) -> {
+            given[2] = new KalshiFront(rule).before((Connection.Handler) given[2]);
+            return method.invoke(network, given);
+        });
     }
 
     private Connection.Handler before(Connection.Handler handler) {
         return FaultyAdapter.proxy(Connection.Handler.class, (proxy, method, given) -> {
             if (method.getName().equals("received")) {
                 held += ISO_8859_1.decode((ByteBuffer) given[0]);
-                upgraded |= held.startsWith("HTTP/1.1 101");
-                if (!upgraded && !isWhole()) {
-                    return null;
-                }
-                given[0] = ISO_8859_1.encode(rule.apply(held));
-                held = "";
+                given[0] = ISO_8859_1.encode(takeAnswer() + takeFrames());
             }
             return method.invoke(handler, given);
         });
     }
 
-    private boolean isWhole() {
+    private String takeAnswer() {
         Matcher head = HEAD.matcher(held);
-        return head.lookingAt()
-                && held.length() - head.end() >= (head.group(1) == null ? 0 : Integer.parseInt(head.group(1)));
+        if (upgraded || !head.lookingAt()) {
+            return "";
+        }
+        int end = head.end() + (head.group(1) == null ? 0 : Integer.parseInt(head.group(1)));
+        upgraded = held.startsWith("HTTP/1.1 101");
+        return held.length() < end ? "" : withItsLength(rule.apply(take(end)));
+    }
+
+    /** A server's frames are not masked, and none here has 65,536 bytes. */
+    private String takeFrames() {
+        StringBuilder frames = new StringBuilder();
+        while (upgraded && held.length() >= 4) {
+            int start = held.charAt(1) == LONG_FRAME ? 4 : 2;
+            int end = start + (start == 4 ? held.charAt(2) * 256 + held.charAt(3) : held.charAt(1));
+            if (held.length() < end) {
+                break;
+            }
+            frames.append(held.charAt(0));
+            String text = rule.apply(take(end).substring(start));
+            if (text.length() >= LONG_FRAME) {
+                frames.append(LONG_FRAME).append((char) (text.length() / 256));
+            }
+            frames.append((char) (text.length() % 256)).append(text);
+        }
+        return frames.toString();
+    }
+
+    private String take(int length) {
+        String taken = held.substring(0, length);
+        held = held.substring(length);
+        return taken;
+    }
+
+    private static String withItsLength(String answer) {
+        int length = answer.length() - answer.indexOf("\r\n\r\n") - 4;
+        return answer.replaceFirst("(?i)content-length: \\d+", "content-length: " + length);
     }
 }

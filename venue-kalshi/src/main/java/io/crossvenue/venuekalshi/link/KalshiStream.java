@@ -18,6 +18,11 @@ public final class KalshiStream implements HttpLink.Peer {
     /** It is counted in beats, so that a pause of our own does not pass for the venue's silence. */
     private static final long SILENCE_MAX_NS = 5_000 * Time.MILLIS;
 
+    /** The error for a subscription that came too soon after others. It was not made. */
+    private static final int TOO_FAST = 27;
+
+    private static final long SUBSCRIBE_AGAIN_NS = 500 * Time.MILLIS;
+
     private final KalshiAccount account;
     private final Address host;
     private final long beatNs;
@@ -26,6 +31,9 @@ public final class KalshiStream implements HttpLink.Peer {
 
     /** By subscription, for the channels that number their messages. */
     private final Map<Long, Long> sequences = new HashMap<>();
+
+    /** By their commands' ids. */
+    private final Map<Long, JsonNode> unansweredSubscriptions = new HashMap<>();
 
     private boolean upgraded;
     private boolean ended;
@@ -64,7 +72,14 @@ public final class KalshiStream implements HttpLink.Peer {
     /** A second subscription to a channel adds its markets to the first. */
     public void subscribe(String channel, ObjectNode parameters) {
         parameters.putArray("channels").add(channel);
-        link.send(command("subscribe").<JsonNode>set("params", parameters));
+        subscribe(parameters);
+    }
+
+    private void subscribe(JsonNode parameters) {
+        if (!ended) {
+            link.send(command("subscribe").<JsonNode>set("params", parameters));
+            unansweredSubscriptions.put(commands, parameters);
+        }
     }
 
     public void pauseReading(boolean paused) {
@@ -97,11 +112,15 @@ public final class KalshiStream implements HttpLink.Peer {
             offsetMicros = frame.path("sending_ts_ms").asLong() * 1_000
                     - account.loop().nowNs() / 1_000;
         }
-        if (type.isEmpty() || type.equals("error")) {
+        JsonNode asked = unansweredSubscriptions.remove(frame.path("id").asLong());
+        JsonNode refused = type.equals("error") && frame.at("/msg/code").asInt() == TOO_FAST ? asked : null;
+        if (type.isEmpty() || (type.equals("error") && refused == null)) {
             close(type.isEmpty() ? "it sent a frame with no type" : "it said " + frame.path("msg"));
         } else if (frame.has("seq")
                 && !follows(frame.path("sid").asLong(), frame.path("seq").asLong())) {
             close("a gap in its messages");
+        } else if (refused != null) {
+            account.loop().schedule(SUBSCRIBE_AGAIN_NS, () -> subscribe(refused));
         } else {
             reader.message(type, frame.path("msg"));
         }

@@ -32,7 +32,6 @@ public final class KalshiFeed implements FeedSession {
     private static final long BEAT_NS = 200 * Time.MILLIS;
     private static final long POLL_NS = 1_000 * Time.MILLIS;
     private static final long READ_AGAIN_NS = 300 * Time.MILLIS;
-    private static final long USUAL_CACHE_NS = 5_000 * Time.MILLIS;
     private static final long FEE_TURN_NS = 250 * Time.MILLIS;
     private static final int TICKERS_PER_READ = 100;
     /** The next change may trail the engine by half as much again as the last did, and by this much more. */
@@ -51,6 +50,7 @@ public final class KalshiFeed implements FeedSession {
     private final KalshiStream stream;
     private final RestPool reads;
     private final MarketFees fees;
+    private final ExchangePauses pauses = new ExchangePauses();
     private final Map<String, MarketBook> books = new HashMap<>();
     private final Deque<MarketBook> inTurn = new ArrayDeque<>();
     private final Set<MarketBook> toRead = new LinkedHashSet<>();
@@ -75,8 +75,10 @@ public final class KalshiFeed implements FeedSession {
     private boolean halted;
     private boolean closed;
 
-    /** Empty if all are paused, which is a halt of the venue. */
     private Set<Integer> pausedExchanges = Set.of();
+
+    /** From then on, on the venue's clock, this connection has told of each close. */
+    private long followsFromMicros = Long.MAX_VALUE;
 
     /** By how much the last change trailed the engine when it was sent. */
     private long lagMicros;
@@ -155,7 +157,8 @@ public final class KalshiFeed implements FeedSession {
             spareIfOverLimit(answer);
             if (answer.ok() && poll > lastPollHeard) {
                 lastPollHeard = poll;
-                heardStatus(answer.body());
+                pauses.heard(answer.body(), loop.nowNs());
+                showPauses();
             }
         });
         for (int i = 0; i < inTurn.size() && toRead.size() < TICKERS_PER_READ; i++) {
@@ -167,22 +170,15 @@ public final class KalshiFeed implements FeedSession {
         readMarkets();
     }
 
-    /** The top of the status speaks only for exchange shard 0. */
-    private void heardStatus(JsonNode status) {
-        Map<Integer, JsonNode> byExchange = new HashMap<>(Map.of(0, status));
-        status.path("exchange_index_statuses")
-                .forEach(each ->
-                        byExchange.putIfAbsent(each.path("exchange_index").asInt(), each));
-        boolean anyTrades =
-                byExchange.values().removeIf(each -> each.path("trading_active").asBoolean(true));
-        Set<Integer> paused = anyTrades ? byExchange.keySet() : Set.of();
+    private void showPauses() {
+        Set<Integer> paused = pauses.some();
         facts.partlyPaused(!paused.isEmpty());
         if (!paused.equals(pausedExchanges)) {
             pausedExchanges = paused;
             inTurn.stream().filter(MarketBook::described).forEach(this::show);
         }
-        if (halted == anyTrades) {
-            halted = !anyTrades;
+        if (halted != pauses.all()) {
+            halted = pauses.all();
             router.halted(halted);
         }
     }
@@ -257,6 +253,7 @@ public final class KalshiFeed implements FeedSession {
         KalshiMarket market = book.news.current(stream.venueMicros());
         if (market != null) {
             facts.learn(market);
+            facts.notePause(market, stream.venueMicros());
         }
         book.describe(market == null ? null : market.unlessOn(pausedExchanges));
         return market;
@@ -264,6 +261,7 @@ public final class KalshiFeed implements FeedSession {
 
     /** A read so far may have come from the cache, and lack an event from before this connection. */
     private void doubtEarlyReads() {
+        followsFromMicros = stream.venueMicros();
         inTurn.stream().filter(MarketBook::described).forEach(this::needsReading);
     }
 
@@ -275,7 +273,7 @@ public final class KalshiFeed implements FeedSession {
         }
         needsReading(book);
         readMarkets();
-        loop.schedule(USUAL_CACHE_NS, () -> needsReading(book));
+        loop.schedule(MarketNews.USUAL_CACHE_NS, () -> needsReading(book));
         loop.schedule(MarketNews.READS_TRAIL_NS, () -> needsReading(book));
     }
 
@@ -284,7 +282,7 @@ public final class KalshiFeed implements FeedSession {
         public void opened() {
             stream.subscribe("market_lifecycle_v2", KalshiJson.object());
             router.opened();
-            loop.schedule(USUAL_CACHE_NS, KalshiFeed.this::doubtEarlyReads);
+            loop.schedule(MarketNews.USUAL_CACHE_NS, KalshiFeed.this::doubtEarlyReads);
             poll();
             readFees();
         }
@@ -296,6 +294,9 @@ public final class KalshiFeed implements FeedSession {
                 long deliveredMicros = stream.venueMicros() - lagMicros * 3 / 2 - LAG_JITTER_MICROS;
                 // A lag that has just grown must not make the feed seem silent.
                 throughMicros = Math.max(Math.max(throughMicros, saidMicros + 1), deliveredMicros);
+                facts.followed(followsFromMicros, deliveredMicros);
+            } else if (type.equals("event_fee_update")) {
+                fees.overridden(body);
             } else if (book != null && type.equals("orderbook_snapshot")) {
                 snapshotPollsLeft = 0;
                 book.snapshot(body);
@@ -327,6 +328,9 @@ public final class KalshiFeed implements FeedSession {
             } else if (body.hasNonNull("ts_ms")) {
                 throughMicros = body.path("ts_ms").asLong() * 1_000;
                 lagMicros = Math.max(0, stream.venueMicros() - throughMicros);
+            }
+            if (body.path("delta_fp").asDouble() > 0 && pauses.tookAnOrder(book.exchange(), loop.nowNs())) {
+                showPauses();
             }
         }
     }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * What the router needs of one of Kalshi's markets.
  *
  * @param state a market that has yet to open counts as unlisted, because a close would end its orders
+ * @param deactivated Kalshi has paused this one market
  * @param tick the least multiple of the steps of all its bands of prices
  * @param exchange the number of the exchange shard that trades it, if the venue says
  * @param payout what YES pays, once there is a result that is not in dispute
@@ -22,40 +23,53 @@ public record KalshiMarket(
         String ticker,
         String event,
         FeedSession.SymbolState state,
+        boolean deactivated,
         int tick,
         @Nullable Integer exchange,
         @Nullable Integer payout) {
+    /** One that cannot be read has no tick and no payout, and is at best paused. */
     public static KalshiMarket of(JsonNode json) {
-        String status = KalshiJson.text(json, "status");
-        return new KalshiMarket(
-                KalshiJson.text(json, "ticker"),
-                KalshiJson.text(json, "event_ticker"),
-                switch (status) {
-                    case "active" -> FeedSession.SymbolState.OPEN;
-                    case "closed", "determined", "disputed", "amended", "finalized" -> FeedSession.SymbolState.CLOSED;
-                    case "inactive" -> FeedSession.SymbolState.PAUSED;
-                    default -> FeedSession.SymbolState.UNLISTED;
-                },
-                tick(json),
-                json.hasNonNull("exchange_index") ? json.path("exchange_index").asInt() : null,
-                Set.of("determined", "amended", "finalized").contains(status)
-                        ? payout(json, "settlement_value_dollars")
-                        : null);
+        String status = json.path("status").asText("");
+        String ticker = json.path("ticker").asText("");
+        Integer exchange =
+                json.hasNonNull("exchange_index") ? json.path("exchange_index").asInt() : null;
+        FeedSession.SymbolState state = switch (status) {
+            case "active" -> FeedSession.SymbolState.OPEN;
+            case "closed", "determined", "disputed", "amended", "finalized" -> FeedSession.SymbolState.CLOSED;
+            case "inactive" -> FeedSession.SymbolState.PAUSED;
+            default -> FeedSession.SymbolState.UNLISTED;
+        };
+        boolean deactivated = state == FeedSession.SymbolState.PAUSED;
+        return Malformed.or(
+                new KalshiMarket(ticker, "", state, deactivated, 0, exchange, null).paused(),
+                ticker,
+                () -> new KalshiMarket(
+                        ticker,
+                        KalshiJson.text(json, "event_ticker"),
+                        state,
+                        deactivated,
+                        tick(json),
+                        exchange,
+                        Set.of("determined", "amended", "finalized").contains(status)
+                                ? payout(json, "settlement_value_dollars")
+                                : null));
     }
 
     /** A cached read can still show a market as open after its scheduled close. */
     public static KalshiMarket asOf(JsonNode json, long venueMicros) {
         KalshiMarket market = of(json);
-        long closeMicros = KalshiJson.time(json, "close_time");
+        long closeMicros = Malformed.or(0L, market.ticker, () -> KalshiJson.time(json, "close_time"));
         return closeMicros != 0 && closeMicros <= venueMicros
                 ? market.with(FeedSession.SymbolState.CLOSED, market.payout)
                 : market;
     }
 
     KalshiMarket unlessOn(Set<Integer> pausedExchanges) {
-        return state == FeedSession.SymbolState.OPEN && pausedExchanges.contains(exchange == null ? 0 : exchange)
-                ? with(FeedSession.SymbolState.PAUSED, null)
-                : this;
+        return pausedExchanges.contains(exchangeOrFirst()) ? paused() : this;
+    }
+
+    int exchangeOrFirst() {
+        return exchange == null ? 0 : exchange;
     }
 
     public boolean hasClosed() {
@@ -64,6 +78,10 @@ public record KalshiMarket(
 
     /** The market as one of the stream's lifecycle events leaves it. */
     KalshiMarket after(JsonNode news, long venueMicros) {
+        return Malformed.or(paused(), ticker, () -> changedBy(news, venueMicros));
+    }
+
+    private KalshiMarket changedBy(JsonNode news, long venueMicros) {
         return switch (news.path("event_type").asText("")) {
             case "determined" -> with(FeedSession.SymbolState.CLOSED, payout(news, "settlement_value"));
             case "settled" -> with(FeedSession.SymbolState.CLOSED, payout);
@@ -74,16 +92,22 @@ public record KalshiMarket(
             case "deactivated" ->
                 state == FeedSession.SymbolState.OPEN
                                 && news.path("is_deactivated").asBoolean(true)
-                        ? with(FeedSession.SymbolState.PAUSED, null)
+                        ? new KalshiMarket(ticker, event, FeedSession.SymbolState.PAUSED, true, tick, exchange, null)
                         : this;
             case "price_level_structure_updated" ->
-                tick(news) == 0 ? this : new KalshiMarket(ticker, event, state, tick(news), exchange, payout);
+                tick(news) == 0
+                        ? this
+                        : new KalshiMarket(ticker, event, state, deactivated, tick(news), exchange, payout);
             default -> this;
         };
     }
 
+    private KalshiMarket paused() {
+        return state == FeedSession.SymbolState.OPEN ? with(FeedSession.SymbolState.PAUSED, null) : this;
+    }
+
     private KalshiMarket with(FeedSession.SymbolState newState, @Nullable Integer newPayout) {
-        return new KalshiMarket(ticker, event, newState, tick, exchange, newPayout);
+        return new KalshiMarket(ticker, event, newState, deactivated && newState == state, tick, exchange, newPayout);
     }
 
     private static int tick(JsonNode json) {

@@ -23,6 +23,10 @@ final class MarketBook {
     private boolean described;
     private @Nullable KalshiMarket market;
     private boolean hasSnapshot;
+
+    /** Its last snapshot could not be read, so it counts as paused. */
+    private boolean malformed;
+
     private boolean feeRead;
     private @Nullable FeeSchedule fee;
 
@@ -39,6 +43,10 @@ final class MarketBook {
 
     boolean described() {
         return described;
+    }
+
+    int exchange() {
+        return market == null ? 0 : market.exchangeOrFirst();
     }
 
     /** The market is null if the venue has none of that name. */
@@ -67,16 +75,22 @@ final class MarketBook {
     }
 
     void snapshot(JsonNode body) {
-        read(body.path("yes_dollars_fp"), bids);
-        read(body.path("no_dollars_fp"), asks);
-        hasSnapshot = true;
-        if (shown()) {
+        malformed = Malformed.or(true, ticker, () -> {
+            read(body.path("yes_dollars_fp"), bids);
+            read(body.path("no_dollars_fp"), asks);
+            return false;
+        });
+        hasSnapshot = !malformed;
+        if (shown() || (described && malformed)) {
             show();
         }
     }
 
     /** Returns false if the change takes away more than there is, so that the book cannot be right. */
     boolean change(JsonNode body) {
+        if (malformed) {
+            return true;
+        }
         boolean bid = KalshiJson.text(body, "side").equals("yes");
         int price = KalshiJson.price(body, "price_dollars");
         Map<Integer, Long> side = bid ? bids : asks;
@@ -100,6 +114,8 @@ final class MarketBook {
             if (market.payout() != null) {
                 router.resolved(key, market.payout());
             }
+        } else if (malformed) {
+            router.reset(key, FeedSession.SymbolState.PAUSED);
         } else if (shown()) {
             router.reset(key, FeedSession.SymbolState.OPEN);
             bids.forEach((price, size) -> router.level(key, true, price, size));

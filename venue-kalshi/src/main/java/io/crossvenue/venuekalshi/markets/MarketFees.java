@@ -7,7 +7,6 @@ import io.crossvenue.core.money.FeeSchedule;
 import io.crossvenue.core.money.Rounding;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.venuekalshi.link.RestPool;
-import io.crossvenue.venuekalshi.wire.KalshiJson;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.Comparator;
@@ -48,6 +47,10 @@ final class MarketFees {
         final String ticker;
         final Set<MarketBook> books = new LinkedHashSet<>();
         long staleFromNs;
+
+        /** Until then a read may be older than what the stream has said. */
+        long streamedUntilNs;
+
         boolean answered;
 
         @Nullable
@@ -62,6 +65,7 @@ final class MarketFees {
         Source(String ticker, long nowNs) {
             this.ticker = ticker;
             staleFromNs = nowNs;
+            streamedUntilNs = nowNs;
         }
 
         void read(JsonNode json, String suffix) {
@@ -89,6 +93,15 @@ final class MarketFees {
         }
     }
 
+    void overridden(JsonNode news) {
+        Source event = events.get(news.path("event_ticker").asText());
+        if (event != null) {
+            event.read(news, "_override");
+            event.streamedUntilNs = loop.nowNs() + MarketNews.READS_TRAIL_NS;
+            publish(event);
+        }
+    }
+
     void hurry() {
         if (earlyReads++ < EARLY_READS) {
             turn();
@@ -112,8 +125,11 @@ final class MarketFees {
             for (JsonNode json : body.path("events")) {
                 Source event = events.get(json.path("event_ticker").asText());
                 if (event != null) {
-                    event.read(json, "_override");
-                    event.series = sourceIn(series, KalshiJson.text(json, "series_ticker"));
+                    if (loop.nowNs() - event.streamedUntilNs >= 0) {
+                        event.read(json, "_override");
+                    }
+                    String of = json.path("series_ticker").textValue();
+                    event.series = of == null ? null : sourceIn(series, of);
                 }
             }
             batch.forEach(this::publish);

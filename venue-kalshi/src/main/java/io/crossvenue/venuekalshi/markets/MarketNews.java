@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * an event may not show it. An event never opens a market: that waits for a read.
  */
 final class MarketNews {
+    static final long USUAL_CACHE_NS = 5_000 * Time.MILLIS;
+
     /** Kalshi says that a read can be several seconds old. */
     static final long READS_TRAIL_NS = 15_000 * Time.MILLIS;
 

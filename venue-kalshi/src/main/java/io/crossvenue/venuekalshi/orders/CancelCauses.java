@@ -1,6 +1,7 @@
 package io.crossvenue.venuekalshi.orders;
 
 import io.crossvenue.core.Time;
+import io.crossvenue.core.venue.VenueReport;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.venuekalshi.link.RestPool;
 import io.crossvenue.venuekalshi.markets.FeedFacts;
@@ -11,7 +12,7 @@ import java.util.Set;
 
 /**
  * Looks for the cause of a cancel that Kalshi does not explain, before the router hears of it. Another session may have
- * triggered the order's group, or its market may have closed. The router takes any other for a person's, and may stop the desk.
+ * triggered the order's group, or its market may have closed or been reactivated. The router takes any other for a person's, and may stop the desk.
  */
 final class CancelCauses {
     private static final long READ_AGAIN_NS = 300 * Time.MILLIS;
@@ -49,8 +50,18 @@ final class CancelCauses {
         this.groups = groups;
     }
 
-    boolean hasClosed(String ticker) {
-        return ofFeed.hasClosed(ticker) || ofReads.hasClosed(ticker);
+    /** Why the order's market cancelled it, in the router's words, or that this is unexplained. */
+    String reason(KalshiOrder order) {
+        if (ofFeed.hasClosed(order.ticker()) || ofReads.hasClosed(order.ticker())) {
+            return "closed";
+        }
+        return ofFeed.endedByAPause(order.ticker(), order.createdMicros(), order.updatedMicros())
+                ? "halted"
+                : VenueReport.Found.UNEXPLAINED;
+    }
+
+    boolean mayYetShowAClose(KalshiOrder order) {
+        return ofFeed.mayLackACloseAt(order.updatedMicros(), reads.nowMicros());
     }
 
     /** Runs the task once the groups and these markets have been read anew, or at once if there are no markets. */

@@ -24,6 +24,7 @@ record KalshiOrder(
         long left,
         String group,
         String reason,
+        long createdMicros,
         long updatedMicros) {
     /** Null if its status is not one that proves anything. */
     static @Nullable KalshiOrder of(JsonNode json) {
@@ -36,6 +37,7 @@ record KalshiOrder(
         if (state == null) {
             return null;
         }
+        long createdMicros = time(json, "created_ts_ms", "created_time");
         long updatedMicros = time(json, "last_updated_ts_ms", "last_update_time");
         return new KalshiOrder(
                 KalshiJson.text(json, "order_id"),
@@ -46,7 +48,8 @@ record KalshiOrder(
                 KalshiJson.size(json, "fill_count_fp"),
                 KalshiJson.size(json, "remaining_count_fp"),
                 json.path("order_group_id").asText(""),
-                state == ChildState.CANCELLED ? reason(json, updatedMicros) : "",
+                state == ChildState.CANCELLED ? reason(json, createdMicros, updatedMicros) : "",
+                createdMicros,
                 updatedMicros);
     }
 
@@ -67,7 +70,7 @@ record KalshiOrder(
     }
 
     /** Only the stream gives a reason. A read shows an expiry by its time, and an order that never rested by its having no later change. */
-    private static String reason(JsonNode json, long endedMicros) {
+    private static String reason(JsonNode json, long createdMicros, long endedMicros) {
         long expiry = time(json, "expiration_ts_ms", "expiration_time");
         return switch (json.path("last_update_reason").asText("")) {
             case "SelfTradeCancel" -> "self-trade";
@@ -79,9 +82,7 @@ record KalshiOrder(
             default ->
                 expiry > 0 && endedMicros >= expiry
                         ? "expired"
-                        : endedMicros != 0 && endedMicros == time(json, "created_ts_ms", "created_time")
-                                ? ""
-                                : VenueReport.Found.UNEXPLAINED;
+                        : endedMicros != 0 && endedMicros == createdMicros ? "" : VenueReport.Found.UNEXPLAINED;
         };
     }
 

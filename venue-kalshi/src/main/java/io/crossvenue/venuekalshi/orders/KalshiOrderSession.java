@@ -140,9 +140,9 @@ public final class KalshiOrderSession implements OrderSession {
     /** A cancel's answer does not give the order's total, so the child's end comes from the stream or from a query.
      * A cancel reads nothing itself: the router's next list or query, which its limits count, brings the id. */
     private void cancel(KnownChildren.Known child, String ticker) {
+        child.cancelAsked = true;
         if (child.orderId == null) {
             child.cancelWhenFound = () -> cancel(child, ticker);
-
             return;
         }
         child.cancelSent = true;

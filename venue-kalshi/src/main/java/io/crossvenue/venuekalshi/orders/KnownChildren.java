@@ -35,6 +35,7 @@ final class KnownChildren {
         Runnable cancelWhenFound;
 
         boolean sentHere;
+        boolean cancelAsked;
         boolean cancelSent;
 
         /** Searches have not found it among the orders from before this time on the venue's clock; 0 if nothing is known. */

@@ -67,27 +67,33 @@ final class OrderNews {
         return order.reason();
     }
 
-    /** Call it from {@link #onceExplained}. */
+    /** Like the methods below, it is called from {@link #onceExplained}. */
+    private String finalReason(KalshiOrder order) {
+        String reason = reason(order, learn(order));
+        return reason.equals(VenueReport.Found.UNEXPLAINED) ? causes.reason(order) : reason;
+    }
+
+    /** For an order from a read, which unlike the stream names no close as a cause. The router knows its own cancels. */
+    boolean causeAwaited(KalshiOrder order) {
+        return finalReason(order).equals(VenueReport.Found.UNEXPLAINED)
+                && !learn(order).cancelAsked
+                && causes.mayYetShowAClose(order);
+    }
+
     ListedChild listed(KalshiOrder order) {
-        KnownChildren.Known child = learn(order);
-        String reason = reason(order, child);
-        if (reason.equals(VenueReport.Found.UNEXPLAINED) && causes.hasClosed(order.ticker())) {
-            reason = "closed";
-        }
         return new ListedChild(
-                child.childId,
+                learn(order).childId,
                 order.ticker(),
                 order.side(),
                 !order.state().ended(),
-                reason,
+                causeAwaited(order) ? ListedChild.CAUSE_AWAITED : finalReason(order),
                 order.filled(),
                 order.state() == ChildState.CANCELLED ? 0 : order.filled() + order.left());
     }
 
     VenueReport.Found found(KalshiOrder order, long atMicros, long queryId, long asOfMicros) {
-        ListedChild child = listed(order);
         return new VenueReport.Found(
-                child.childId(),
+                learn(order).childId,
                 atMicros,
                 queryId,
                 asOfMicros,
@@ -95,7 +101,7 @@ final class OrderNews {
                 order.filled(),
                 List.of(),
                 VenueReport.Trouble.NONE,
-                child.reason());
+                finalReason(order));
     }
 
     /** Kalshi gives a fill without its order's total or state. */

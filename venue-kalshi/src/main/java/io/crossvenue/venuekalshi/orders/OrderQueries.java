@@ -77,9 +77,14 @@ final class OrderQueries {
             } else if (order == null) {
                 unclear(child, VenueReport.Trouble.NONE);
             } else if (order.filled() <= afterSize) {
-                answer(order, queryId, asOfMicros, List.of());
+                answer(child, order, queryId, asOfMicros, List.of());
             } else {
-                readFills(order, "", new ArrayList<>(), failed, fills -> answer(order, queryId, asOfMicros, fills));
+                readFills(
+                        order,
+                        "",
+                        new ArrayList<>(),
+                        failed,
+                        fills -> answer(child, order, queryId, asOfMicros, fills));
             }
         });
     }
@@ -110,9 +115,15 @@ final class OrderQueries {
                 });
     }
 
-    private void answer(KalshiOrder order, long queryId, long asOfMicros, List<Execution> fills) {
-        news.onceExplained(
-                List.of(order), () -> report(news.found(order, reads.nowMicros(), queryId, asOfMicros), fills));
+    private void answer(VenueOrder child, KalshiOrder order, long queryId, long asOfMicros, List<Execution> fills) {
+        news.onceExplained(List.of(order), () -> {
+            if (news.causeAwaited(order)) {
+                router.report(new VenueReport.Unclear(
+                        child.childId(), reads.nowMicros(), VenueReport.About.CAUSE, VenueReport.Trouble.NONE));
+            } else {
+                report(news.found(order, reads.nowMicros(), queryId, asOfMicros), fills);
+            }
+        });
     }
 
     private void report(VenueReport.Found state, List<Execution> fills) {

@@ -29,6 +29,9 @@ public final class MarketStream implements Subscriber, HttpLink.Peer {
     private static final String EVENTS = "market_lifecycle_v2";
     private static final int MARKETS_MAX = 500_000;
 
+    /** Kalshi has such a limit, and does not publish its size. */
+    private static final int SUBSCRIPTIONS_PER_SEC = 20;
+
     private final Context context;
     private final Loop loop;
     private final Registry feed;
@@ -42,6 +45,8 @@ public final class MarketStream implements Subscriber, HttpLink.Peer {
 
     private long bookSequence;
     private long eventSequence;
+    private long countedFromNs;
+    private int subscriptions;
     private boolean yesPrices;
     private boolean muted;
 
@@ -77,6 +82,7 @@ public final class MarketStream implements Subscriber, HttpLink.Peer {
         this.context = context;
         this.loop = loop;
         this.feed = feed;
+        countedFromNs = loop.nowNs();
     }
 
     public Connection.Handler handler() {
@@ -100,7 +106,9 @@ public final class MarketStream implements Subscriber, HttpLink.Peer {
     @Override
     public void text(String frame) {
         JsonNode command = KalshiJson.parse(frame);
-        if (channels.obey(command).contains(BOOKS)) {
+        if (command.path("cmd").asText().equals("subscribe") && comesTooFast()) {
+            channels.refuse(command, 27, "Too many requests");
+        } else if (channels.obey(command).contains(BOOKS)) {
             yesPrices = byKey.isEmpty() ? command.at("/params/use_yes_price").asBoolean() : yesPrices;
             command.at("/params/market_tickers").forEach(this::add);
             add(command.at("/params/market_ticker"));
@@ -197,6 +205,14 @@ public final class MarketStream implements Subscriber, HttpLink.Peer {
     @Override
     public void close(String why) {
         link.close(why);
+    }
+
+    private boolean comesTooFast() {
+        if (loop.nowNs() - countedFromNs >= 1_000_000_000) {
+            countedFromNs = loop.nowNs();
+            subscriptions = 0;
+        }
+        return ++subscriptions > SUBSCRIPTIONS_PER_SEC;
     }
 
     private void add(JsonNode named) {

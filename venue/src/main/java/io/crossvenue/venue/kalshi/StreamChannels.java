@@ -65,7 +65,7 @@ final class StreamChannels {
         return KalshiJson.object().put("channel", channel).put("sid", sid(channel));
     }
 
-    private void refuse(JsonNode command, int code, String text) {
+    void refuse(JsonNode command, int code, String text) {
         send.accept(reply(command, "error")
                 .set("msg", KalshiJson.object().put("code", code).put("msg", text)));
     }
