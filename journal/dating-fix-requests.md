@@ -27,7 +27,7 @@ The first version trusted a replay's number whatever its time. A model-run teste
 Clocks still count in two places:
 
 - A copy with PossResend has a new number, so it goes by its TransactTime. A tie counts against the order.
-- A standby, or an engine that lost the end of its store, can use numbers twice unnoticed. So numbers count only where the SendingTimes do not contradict them. A clock that is set back between two replayed requests can therefore still misorder them.
+- A standby, or an engine that lost the end of its store, can use numbers twice unnoticed. So numbers count only where the SendingTimes do not contradict them. If they do, [the order is in doubt](bugs/clock-set-back-in-a-replay.md), unless both came on one connection.
 
 ## What a second tester found
 

@@ -13,7 +13,7 @@ The losers were not built.
 | Shard 0 keeps the leases, and tells the others of a lapse | With shard 0 down, a dead bot's orders would trade on. Each submit would need to know what shard 0 has. |
 | Every shard keeps each lease, and renewals stay in its leader's memory | Chosen. The log has only a lease's beginning, a new length and its lapse. |
 
-The price is that a new leader knows no renewal, and so gives each lease its whole length again. A bot that dies with a leader keeps its orders for that much longer.
+The price is that a new leader knows no renewal, and so gives each lease its whole length again. A bot that dies with a leader keeps its orders for that much longer. [Further leaders count on](bugs/leaders-restart-a-lease.md), so a few renewals are logged after all.
 Shards can also disagree for a while, since one may lapse a lease while another has a new leader.
 
 ## Time that must not count

@@ -8,6 +8,6 @@
 
 **Fix.** Numbers decide only where the SendingTimes do not contradict them.
 
-**Cost.** A clock that is set back within a replay is not overruled.
+**Cost.** A clock that is set back within a replay was not overruled, until [a later fix](clock-set-back-in-a-replay.md).
 
 **Test.** `MassCancelOrderTest.aStandbysLowNumbersDoNotPutItBeforeAnEarlierReplay`.

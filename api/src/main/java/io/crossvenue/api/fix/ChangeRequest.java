@@ -9,6 +9,7 @@ import io.crossvenue.core.ChangeDate;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.FixOrigin;
+import io.crossvenue.core.order.MessageNumber;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderStep;
 import io.crossvenue.router.call.LastWord;
@@ -67,18 +68,19 @@ record ChangeRequest(SessionContext sessionContext, ApplicationRequest.Change me
         if ((firstName
                         && entry != null
                         && entry.precedes(sessionContext.finder().epoch().logon()))
-                || (cancel && sending.clockSeemsSetBack())
                 || sessionContext.front().clockMicros() - sentMicros <= TraderClock.LATE_MICROS) {
             return false;
         }
         // The name may have waited to be saved, too. A cancel gets the benefit of any doubt about that.
-        ChangeDate naming = firstName
-                ? Objects.requireNonNullElse(order.vagueDate(), ChangeDate.at(order.decidedAtMicros()))
-                : order.amendedAt();
+        ChangeDate naming = firstName ? dateOf(order) : order.amendedAt();
         long namingMicros = naming.equals(ChangeDate.NONE)
                 ? Long.MAX_VALUE
                 : cancel ? naming.earliestMicros() : naming.latestMicros();
         return sentMicros + LastWord.RESOLUTION_MICROS < Math.min(namingMicros, namedByAnotherMicros(order));
+    }
+
+    private static ChangeDate dateOf(Order order) {
+        return Objects.requireNonNullElse(order.vagueDate(), ChangeDate.at(order.decidedAtMicros()));
     }
 
     /** When the order got the name that this request uses. It is 0 if this connection gave that, or if it is the OrderID. */
@@ -106,18 +108,27 @@ record ChangeRequest(SessionContext sessionContext, ApplicationRequest.Change me
 
     /** The order that a cancel has found, unless the cancel is in doubt and a later Logon is there to send it again. */
     CompletableFuture<Order> unlessLeftBehind(Order order) {
-        return namedSince(order) && !meantAnother(order)
+        CompletableFuture<?> dated =
+                meantAnother(order) ? sending.restateIfSetBack() : CompletableFuture.completedFuture(null);
+        return dated.thenCompose(unused -> namedSince(order) && !meantAnother(order)
                 ? sessionContext.finder().unlessSuperseded(order)
-                : CompletableFuture.completedFuture(order);
+                : CompletableFuture.completedFuture(order));
     }
 
-    /** Another engine's clock may be off, so the cluster's must agree. */
+    /** For a replay. Its engine's own orders go by their numbers. Another engine's clock may be off, so the cluster's has a say. */
     private boolean precedes(Order order) {
         FixOrigin entry = order.submitted().options().fix();
-        return entry == null
-                ? date().latestMicros() + CLOCKS_MICROS < order.createdAtMicros()
-                : origin().staleAtMicros() < entry.staleAtMicros()
-                        && date().earliestMicros() < order.createdAtMicros() + CLOCKS_MICROS;
+        if (entry == null) {
+            return date().latestMicros() + CLOCKS_MICROS < order.createdAtMicros();
+        }
+        MessageNumber number = origin().numberIn(sessionContext.checkpoints().numbering());
+        FixOrigin.SessionLogon logon = sessionContext.finder().epoch().logon();
+        boolean own = logon.equals(entry.enteredBy()) || entry.precedes(logon);
+        return (number != null && number.isLowerThan(entry.number()))
+                || (!own
+                        && date().latestMicros() + CLOCKS_MICROS < dateOf(order).latestMicros())
+                || (origin().staleAtMicros() < entry.staleAtMicros()
+                        && date().earliestMicros() < order.createdAtMicros() + CLOCKS_MICROS);
     }
 
     void lookUp(Subject subject, Consumer<Order> found, Consumer<Refusal> refused) {

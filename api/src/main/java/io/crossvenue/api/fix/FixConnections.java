@@ -5,14 +5,16 @@ import io.crossvenue.api.ByteBudget;
 import io.crossvenue.api.CutOff;
 import io.crossvenue.platform.Host;
 import io.crossvenue.router.call.Timing;
-import io.crossvenue.router.front.Front;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** One API thread's connections, and what they share. It is used only on that thread's loop. */
 final class FixConnections implements CutOff.Listener {
+    private static final long LOOK_NS = TimeUnit.SECONDS.toNanos(1);
+
     final ApiThread apiThread;
     final ByteBudget unreadOrders;
     final SessionBudget budget;
@@ -23,7 +25,9 @@ final class FixConnections implements CutOff.Listener {
 
     private @Nullable FixPort port;
     private List<Integer> lost = List.of();
-    private boolean inquiring;
+
+    /** Each word of lost shards begins a round, in which sessions are sent away once at most. */
+    private int rounds;
 
     FixConnections(Host host, ApiThread apiThread, ByteBudget unreadOrders, SessionBudget budget) {
         this.budget = budget;
@@ -61,32 +65,36 @@ final class FixConnections implements CutOff.Listener {
     @Override
     public void from(List<Integer> shards) {
         lost = shards;
-        if (!inquiring) {
-            inquire();
-        }
+        watch(++rounds, true);
     }
 
     /**
      * Sessions are sent away only to a better router. If the shard is down for all, every port would shut at once, and without
-     * shard 0 no other session could open. They are told instead of what they cannot hear.
+     * shard 0 no other session could open. Those that stay, or come back, are told of what they cannot hear.
      */
     @SuppressWarnings("FutureReturnValueIgnored")
-    private void inquire() {
-        inquiring = true;
-        Front front = apiThread.front();
-        front.othersReachShard0().thenAccept(better -> {
-            List<Integer> away = front.shardsOutOfReach();
-            inquiring = false;
-            if (away.stream().noneMatch(lost::contains)) {
-                clients.forEach(client -> client.tellOfShardsAway(List.of()));
-            } else if (better) {
-                sendAway(away);
-            } else {
-                lost = away;
-                clients.forEach(client -> client.tellOfShardsAway(away));
-                inquire();
-            }
-        });
+    private void watch(int round, boolean maySendAway) {
+        if (maySendAway) {
+            apiThread.front().othersReachShard0().thenAccept(better -> look(round, better, !better));
+        } else {
+            apiThread.loop().schedule(LOOK_NS, () -> look(round, false, false));
+        }
+    }
+
+    private void look(int round, boolean anotherIsBetter, boolean maySendAwayLater) {
+        if (round != rounds) {
+            return;
+        }
+        List<Integer> away = apiThread.front().shardsOutOfReach();
+        lost = away.stream().anyMatch(lost::contains) ? away : List.of();
+        if (anotherIsBetter && !lost.isEmpty()) {
+            sendAway(lost);
+        } else {
+            clients.forEach(client -> client.tellOfShardsAway(lost));
+        }
+        if (!lost.isEmpty()) {
+            watch(round, maySendAwayLater);
+        }
     }
 
     private void sendAway(List<Integer> shards) {

@@ -96,9 +96,10 @@ final class MassCancels {
                         + request.fields().transactMicros()),
                 origin.resent(),
                 EngineTime.of(
-                        senderCompId,
-                        origin.decidedMicros(),
-                        origin.numberIn(session.checkpoints().numbering())));
+                                senderCompId,
+                                origin.decided().latestMicros(),
+                                origin.numberIn(session.checkpoints().numbering()))
+                        .orFrom(origin.decided().earliestMicros()));
         RequestDates.Sending sending = session.dates().next(origin);
         TokenRange spared = sending.precedesNewRequests()
                 ? new TokenRange(session.finder().own().firstToken(), behind.last())

@@ -59,7 +59,7 @@ final class OrderEntry {
                 origin.staleAtMicros(),
                 origin.address().fields(),
                 sessionContext.finder().epoch().logon(),
-                Math.max(1, origin.resent() ? origin.decidedMicros() : origin.transactMicros()),
+                Math.max(1, origin.resent() ? origin.decided().earliestMicros() : origin.transactMicros()),
                 origin.numberIn(sessionContext.checkpoints().numbering()));
         date = sessionContext.dates().next(origin).ofOrder();
         inDoubt = origin.resent();

@@ -47,24 +47,31 @@ final class RequestDates {
 
     /** When one request was first sent. */
     final class Sending {
-        private final long sentMicros;
+        private final Origin.Decided sent;
         private final ChangeDate arrived;
-        private final ChangeDate stated;
+        private ChangeDate stated;
 
         /** It tells of an earlier sending, so its arrival says little. */
         private final boolean copy;
 
         private final boolean old;
-        private final boolean setBack;
+
+        /** The messages before it had seemed old for longer than one hold-up explains. */
+        private boolean setBack;
 
         private Sending(Origin request, ChangeDate arrived) {
             this.arrived = arrived;
-            sentMicros = request.decidedMicros();
-            boolean backdated = sentMicros < request.firstSentMicros();
-            copy = backdated || request.replayed();
-            setBack = clock.staysBehind(arrived.latestMicros());
-            old = firstNewMicros == 0 || (backdated && sentMicros < firstNewMicros);
-            stated = span(clock.earliestAt(sentMicros), clock.latestAt(sentMicros));
+            sent = request.decided();
+            copy = sent.backdated() || request.replayed();
+            setBack = !copy && clock.staysBehind(arrived.latestMicros());
+            // In doubt, an order counts as before a mass cancel.
+            long placeMicros = request.type().equals("q") ? sent.latestMicros() : sent.earliestMicros();
+            old = firstNewMicros == 0 || (sent.backdated() && placeMicros < firstNewMicros);
+            stated = byTradersClock();
+        }
+
+        private ChangeDate byTradersClock() {
+            return span(clock.earliestAt(sent.earliestMicros()), clock.latestAt(sent.latestMicros()));
         }
 
         /** By the trader's clock alone. */
@@ -72,9 +79,15 @@ final class RequestDates {
             return stated;
         }
 
-        /** Whether the messages before it had seemed old for longer than one hold-up explains. */
-        boolean clockSeemsSetBack() {
-            return setBack;
+        /** If the clock seems to have been set back, this reads it and states the date anew. A link may as well have become slow. */
+        CompletableFuture<?> restateIfSetBack() {
+            if (!setBack) {
+                return CompletableFuture.completedFuture(null);
+            }
+            return probe.aheadMicros().thenRun(() -> {
+                setBack = false;
+                stated = byTradersClock();
+            });
         }
 
         /** The start of that date, if a coarse clock was about to move on. */
@@ -124,8 +137,9 @@ final class RequestDates {
 
         /** A clock that was set meanwhile may have been set before the message or after it. */
         private ChangeDate narrowedBy(long aheadMicros) {
-            long earliestMicros = clock.earliestAt(sentMicros);
-            long latestMicros = copy ? clock.latestAt(sentMicros) : sentMicros + clock.tickMicros() + aheadMicros;
+            long earliestMicros = clock.earliestAt(sent.earliestMicros());
+            long latestMicros =
+                    copy ? clock.latestAt(sent.latestMicros()) : sent.latestMicros() + clock.tickMicros() + aheadMicros;
             if (latestMicros + LATE_MICROS < stated.earliestMicros()) {
                 return stated;
             }

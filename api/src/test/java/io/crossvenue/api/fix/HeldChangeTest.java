@@ -7,6 +7,8 @@ import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderOptions;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
 
@@ -114,6 +116,58 @@ class HeldChangeTest {
         main.send("F", "11=c|41=a|55=RAIN|54=1");
 
         assertThat(bench.cluster.named("a").stop()).isNotNull();
+    }
+
+    @Test
+    void aLinkThatHasBecomeSlowDoesNotPassForOne() {
+        RawTrader backup = bench.logOn("alice", "backup", "");
+        main.answersTestRequests = false;
+        String heartbeat = RawTrader.frame(main.body("0", ""));
+        bench.pass(1);
+        String cancel = RawTrader.frame(main.body("F", "11=c|41=a|55=RAIN|54=1"));
+        bench.pass(1);
+        backup.send("D", "11=a|" + BUY_100);
+
+        main.write(heartbeat);
+        bench.pass(1);
+        main.write(cancel);
+        bench.pass(1);
+
+        assertSpared();
+        assertThat(main.heard(35, 11)).contains("35=9 11=c");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"backup, -5, 0", "main, -5, -5"})
+    void aReplayedCancelSparesALaterOrderWhateverThatOnesClockSays(String sender, int offsetSec, int replaysOffsetSec) {
+        RawTrader engine = sender.equals("main") ? main : bench.logOn("alice", sender, "");
+        main.answersTestRequests = false;
+        String sent = main.time(0);
+        long lost = main.nextOut;
+        bench.cluster.down = true;
+        main.queue("F", "11=c|41=a|55=RAIN|54=1");
+        bench.cluster.sessionsDown = true;
+        bench.pass(1);
+        bench.cluster.down = false;
+        engine.clockOffsetSec = offsetSec;
+        engine.send("D", "11=a|" + BUY_100);
+        assertThat(main.heard(35, 380)).contains("35=j 380=4");
+        main.hangUp();
+        bench.pass(5);
+        bench.cluster.sessionsDown = false;
+
+        RawTrader again = bench.connect("main");
+        again.clockOffsetSec = replaysOffsetSec;
+        again.answersTestRequests = false;
+        again.nextOut = main.nextOut;
+        again.send("A", "98=0|108=30|789=2|553=alice|554=alice-key-for-tests");
+        again.nextOut = 1;
+        again.queue("4", "43=Y|123=Y|36=" + lost);
+        again.nextOut = lost;
+        again.send("F", "43=Y|122=" + sent + "|11=c|41=a|55=RAIN|54=1");
+
+        assertSpared();
+        assertThat(again.heard(35, 11)).contains("35=9 11=c");
     }
 
     private void assertSpared() {

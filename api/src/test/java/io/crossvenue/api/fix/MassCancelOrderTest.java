@@ -2,7 +2,6 @@ package io.crossvenue.api.fix;
 
 import static io.crossvenue.api.fix.Bench.BUY_100;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.cancel.OrderSelection;
@@ -17,9 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
-import org.opentest4j.MultipleFailuresError;
 
 /** A mass cancel ends or bars the orders that came before it and no later ones, whichever of them is held up. */
 class MassCancelOrderTest {
@@ -296,23 +293,69 @@ class MassCancelOrderTest {
         assertThat(open()).isEqualTo(cancelIsReplayed ? List.of("later") : List.of());
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "a copy's TransactTime in whole seconds counts as the end of that second",
-            withExceptions = MultipleFailuresError.class)
-    void aCopyInWholeSecondsSparesAnotherSendersLaterOrder() {
-        RawTrader engine = bench.logOn("alice");
-        engine.wholeSeconds = true;
-        String time = engine.time(0);
-        engine.wholeSeconds = false;
+    @CartesianTest
+    void aCopyInWholeSecondsSparesAnOrderFromThatSecondAndSaysSo(
+            @CartesianTest.Values(booleans = {false, true}) boolean ownOrder,
+            @CartesianTest.Values(booleans = {false, true}) boolean coarseSendingTimes,
+            @CartesianTest.Values(booleans = {false, true}) boolean newConnection,
+            @CartesianTest.Values(ints = {0, 3}) int resentAfterSec) {
+        RawTrader engine = logOn(0, coarseSendingTimes);
+        RawTrader sender = ownOrder ? engine : other;
+        sender.send("D", "11=earlier|" + BUY_100);
+        bench.pass(2);
+        String time = engine.time(0).replaceAll("[.].*", "");
         pause();
-        other.send("D", "11=later|" + BUY_100);
-        bench.pass(3);
+        assertThat(other.time(0)).startsWith(time);
+        sender.send("D", "11=later|" + BUY_100);
+        bench.pass(resentAfterSec);
+        engine = newConnection ? logOn(0, coarseSendingTimes) : engine;
 
         engine.send("q", "97=Y|11=q|530=7|60=" + time);
 
-        assertThat(engine.heard(35)).contains("35=r");
-        assertSoftly(promise -> promise.assertThat(open()).containsExactly("later"));
+        assertThat(open()).containsExactly("later");
+        assertThat(engine.heard(35, 531)).contains("35=r 531=0");
+    }
+
+    @Test
+    void itSaysSoEvenIfItsDateIsFromBeforeThatOrder() {
+        RawTrader old = logOn(0, true);
+        String time = "60=" + old.time(0);
+        old.send("D", "11=a|" + time + "|" + BUY_100);
+        RawTrader engine = logOn(5, true);
+
+        engine.send("q", "97=Y|11=q|530=7|" + time);
+
+        assertThat(open()).containsExactly("a");
+        assertThat(engine.heard(35, 531)).contains("35=r 531=0");
+    }
+
+    @Test
+    void itIsConfirmedIfTheFirstWasSaved() {
+        RawTrader old = logOn(0, true);
+        String cancel = "11=q|530=7|60=" + old.time(0);
+        old.send("D", "11=before|" + BUY_100);
+        old.send("q", cancel);
+        old.send("D", "11=after|" + BUY_100);
+        RawTrader engine = logOn(0, true);
+
+        engine.send("q", "97=Y|" + cancel);
+
+        assertThat(open()).containsExactly("after");
+        assertThat(engine.heard(35, 531)).contains("35=r 531=7");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void itEndsAnOrderFromThatSecondThatWasResentAheadOfIt(boolean coarseSendingTimes) {
+        String time = "60=" + other.time(0).replaceAll("[.].*", "");
+        bench.pass(3);
+        RawTrader engine = logOn(0, coarseSendingTimes);
+
+        engine.send("D", "97=Y|11=a|" + time + "|" + BUY_100);
+        engine.send("q", "97=Y|11=q|530=7|" + time);
+
+        assertThat(open()).isEmpty();
+        assertThat(engine.heard(35, 531)).contains("35=r 531=7");
     }
 
     @Test
@@ -340,6 +383,23 @@ class MassCancelOrderTest {
         assertThat(bench.cluster.all()).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aCopyOfAnyAgeEntersIfNoCancelCanHaveFollowedIt(boolean oneCameLongBefore) {
+        if (oneCameLongBefore) {
+            cancelAll(other, "all");
+        }
+        bench.pass(130);
+        String order = "11=a|60=" + other.time(0) + "|" + BUY_100;
+        cancelAll(bench.logOn("bob"), "all");
+        bench.pass(3_600);
+        assertThat(bench.cluster.apply(new CancelCommand.ForgetOldBars())).isTrue();
+
+        bench.logOn("alice").send("D", "97=Y|" + order);
+
+        assertThat(open()).containsExactly("a");
+    }
+
     /** Which of an order, a mass cancel and another order had taken effect when their connection was lost. */
     enum Saved {
         NOTHING,
@@ -351,38 +411,67 @@ class MassCancelOrderTest {
     @CartesianTest
     void aReplayGoesByItsNumbersThoughAllItsTimesAreEqual(
             @CartesianTest.Enum Saved saved, @CartesianTest.Values(booleans = {false, true}) boolean wholeSeconds) {
+        RawTrader engine = replayACancelBetweenTwoOrders(saved, wholeSeconds, List.of(0, 0, 0));
+
+        assertThat(open()).containsExactlyInAnyOrder("after", "new");
+        assertThat(engine.heard(35, 531)).contains("35=r 531=7");
+    }
+
+    @CartesianTest
+    void aClockThatIsSetBackInAReplaySparesNoEarlierOrderAndEndsNoLaterOne(
+            @CartesianTest.Enum Saved saved, @CartesianTest.Values(ints = {0, -5}) int cancelsOffsetSec) {
+        RawTrader engine = replayACancelBetweenTwoOrders(saved, false, List.of(0, cancelsOffsetSec, -5));
+
+        assertThat(engine.heard(35)).contains("35=r");
+        assertThat(bench.cluster.all())
+                .filteredOn(order -> order.stop() != null)
+                .allMatch(order -> order.key().clientOrderId().equals("before"));
+        assertThat(open()).contains("new").doesNotContain("before");
+    }
+
+    private RawTrader replayACancelBetweenTwoOrders(Saved saved, boolean wholeSeconds, List<Integer> offsetsSec) {
         RawTrader old = bench.logOn("alice");
         old.wholeSeconds = wholeSeconds;
         old.answersTestRequests = false;
-        String time = old.time(0);
+        List<String> times = offsetsSec.stream().map(old::time).toList();
         long first = old.nextOut;
         List<String> types = List.of("D", "q", "D");
-        List<String> fields = List.of("11=before|" + BUY_100, "11=q|530=7|60=" + time, "11=after|" + BUY_100);
+        List<String> fields = List.of("11=before|" + BUY_100, "11=q|530=7|60=" + times.get(1), "11=after|" + BUY_100);
         List<String> frames = IntStream.range(0, 3)
-                .mapToObj(i -> RawTrader.frame(
-                        i == 1 && saved == Saved.BOTH_ORDERS
-                                ? old.body("0", "")
-                                : old.body(types.get(i), fields.get(i))))
+                .mapToObj(i -> {
+                    old.clockOffsetSec = offsetsSec.get(i);
+                    boolean lost = i == 1 && saved == Saved.BOTH_ORDERS;
+                    return RawTrader.frame(lost ? old.body("0", "") : old.body(types.get(i), fields.get(i)));
+                })
                 .toList();
         old.write(String.join("", frames.subList(0, List.of(Saved.values()).indexOf(saved))));
         bench.settle();
         old.hangUp();
+        bench.pass(-offsetsSec.get(2)); // FIX allows no OrigSendingTime after the SendingTime.
 
         RawTrader engine = bench.connect("alice");
         engine.wholeSeconds = wholeSeconds;
+        engine.clockOffsetSec = old.clockOffsetSec;
         engine.nextOut = old.nextOut;
         engine.send("A", "98=0|108=30|789=2|554=alice-key-for-tests");
         long next = engine.nextOut;
         engine.nextOut = 1;
         engine.queue("4", "43=Y|123=Y|36=" + first);
         engine.nextOut = first;
-        IntStream.range(0, 3).forEach(i -> engine.queue(types.get(i), "43=Y|122=" + time + "|" + fields.get(i)));
+        IntStream.range(0, 3)
+                .forEach(i -> engine.queue(types.get(i), "43=Y|122=" + times.get(i) + "|" + fields.get(i)));
         engine.nextOut = next;
         engine.send("D", "11=new|" + BUY_100);
         bench.pass(1);
+        return engine;
+    }
 
-        assertThat(open()).containsExactlyInAnyOrder("after", "new");
-        assertThat(engine.heard(35, 531)).contains("35=r 531=7");
+    private RawTrader logOn(int clockOffsetSec, boolean wholeSeconds) {
+        RawTrader engine = bench.connect("alice");
+        engine.clockOffsetSec = clockOffsetSec;
+        engine.wholeSeconds = wholeSeconds;
+        engine.send("A", "98=0|108=30|141=Y|554=alice-key-for-tests");
+        return engine;
     }
 
     private RawTrader holdACancelBetweenTwoOrders(HoldUp how) {

@@ -24,8 +24,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 class SessionTest {
     private static final String LOGON = "98=0|108=30|554=alice-key-for-tests";
@@ -103,22 +101,32 @@ class SessionTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a router stops inquiring about a lost shard once it has sent its sessions away",
-            withExceptions = MultipleFailuresError.class)
-    void aSessionThatItTakesBackIsToldOfTheShardOrSentAwayAgain() {
+    void aSessionThatItTakesBackIsToldOfTheShardAndOfItsReturn() {
         RawTrader alice = bench.logOn("alice");
         bench.cluster.outOfReach = List.of(1);
         bench.cluster.othersReachShard0 = true;
         bench.pass(37);
         assertThat(alice.closed).isTrue();
         RawTrader back = bench.logOn("alice");
-        assertThat(back.closed).isFalse();
 
-        bench.pass(15);
+        bench.pass(2);
+        assertThat(back.heard(35, 148)).containsExactly("35=B 148=away");
 
-        List<String> heard = back.heard(35, 148);
-        assertSoftly(promise -> promise.assertThat(heard).containsAnyOf("35=B 148=away", "35=5"));
+        bench.cluster.outOfReach = List.of();
+        bench.pass(2);
+        assertThat(back.heard(35, 148)).containsExactly("35=B 148=back");
+    }
+
+    @Test
+    void soIsTheFirstSessionOfARouterThatHadNoneToSendAway() {
+        bench.cluster.outOfReach = List.of(1);
+        bench.cluster.othersReachShard0 = true;
+        bench.pass(37);
+        RawTrader alice = bench.logOn("alice");
+
+        bench.pass(2);
+
+        assertThat(alice.heard(35, 148)).containsExactly("35=B 148=away");
     }
 
     @Test

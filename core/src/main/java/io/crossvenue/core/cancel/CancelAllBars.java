@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Each trader's recent cancel-alls. They keep out the submits that were decided before them, and let a repeat be recognised. */
@@ -22,7 +23,14 @@ public final class CancelAllBars {
     /** For each trader, which makes 100,000 cancels whose repeats are recognised. */
     static final int FOLDS_MAX = 200;
 
+    /** No trader has this name. */
+    private static final String ANY_TRADER = "";
+
     private final Map<String, OfTrader> byTrader = new TreeMap<>();
+    private final Map<String, Long> forgottenThroughMicros = new TreeMap<>();
+
+    /** None of a trader's cancel-alls that have had their time is dated later. It is stored. */
+    public record Forgotten(String trader, long throughMicros) {}
 
     /**
      * What a FIX engine calls its request, by which a copy on another connection is known. It is stored.
@@ -106,9 +114,34 @@ public final class CancelAllBars {
         }
     }
 
-    public CancelAllBars(List<Bar> stored, List<FoldedCancels> folds) {
+    public CancelAllBars(List<Bar> stored, List<FoldedCancels> folds, List<Forgotten> forgotten) {
         stored.forEach(this::append);
         folds.forEach(fold -> of(fold.trader()).folds.add(fold));
+        forgotten.forEach(each -> forgottenThroughMicros.put(each.trader, each.throughMicros));
+    }
+
+    public List<Forgotten> forgotten() {
+        return forgottenThroughMicros.entrySet().stream()
+                .map(each -> new Forgotten(each.getKey(), each.getValue()))
+                .toList();
+    }
+
+    /** The latest date that a cancel-all of this trader can have had, of those that have had their time; else 0. */
+    public long forgottenThroughMicros(String trader) {
+        return Math.max(
+                forgottenThroughMicros.getOrDefault(trader, 0L), forgottenThroughMicros.getOrDefault(ANY_TRADER, 0L));
+    }
+
+    /** Releases up to 0.5.0 kept no trace of the cancel-alls that they forgot, so any trader may have had one until then. */
+    public void beginNotingForgotten(boolean shardHasTraded, long atMicros) {
+        forgottenThroughMicros.put(ANY_TRADER, shardHasTraded ? atMicros - KEPT_MICROS : 0);
+    }
+
+    private void noteForgotten(Bar bar, long atMicros) {
+        // Until that beginning, an old log must replay as it did.
+        if (forgottenThroughMicros.containsKey(ANY_TRADER)) {
+            forgottenThroughMicros.merge(bar.orders.trader(), Math.min(atMicros, bar.date.latestMicros()), Math::max);
+        }
     }
 
     public List<FoldedCancels> folds() {
@@ -129,16 +162,15 @@ public final class CancelAllBars {
                 || own.folds.stream().anyMatch(fold -> fold.hasAnyOf(fingerprints));
     }
 
-    /** The date under which this cancel was first saved, or else its own. */
-    public ChangeDate firstDateOf(Bar bar) {
+    /** The attempt of this cancel that was saved, or else this one. */
+    public Bar firstAttemptOf(Bar bar) {
         OfTrader own = byTrader.get(bar.orders.trader());
         return own == null
-                ? bar.date
+                ? bar
                 : own.bars.stream()
                         .filter(saved -> saved.isRepeatedBy(bar))
                         .findFirst()
-                        .orElse(bar)
-                        .date;
+                        .orElse(bar);
     }
 
     /** Whether a cancel of this date may have been saved and then forgotten, for its age or for the number that followed. */
@@ -195,18 +227,20 @@ public final class CancelAllBars {
                 .toList();
     }
 
-    /** Whether an engine has cancelled all such orders at this time by its own clock, or later. */
+    /** Whether an engine has cancelled all such orders at this time or later, by its own clock or by its numbers. */
     public boolean cancelledSince(EngineTime sent, OrderKey key, Terms terms) {
         OfTrader own = byTrader.get(key.trader());
         return own != null
-                && own.bars.stream().anyMatch(bar -> sent.isNoLaterThan(bar.name.sent) && bar.mayKeepOut(key, terms));
+                && own.bars.stream().anyMatch(bar -> sent.mayPrecede(bar.name.sent) && bar.mayKeepOut(key, terms));
     }
 
     /** Returns whether any had had its time. One that is far in the future is from clocks that have since been set back. */
     public boolean forgetOld(long atMicros) {
+        Predicate<Bar> old = bar -> Math.abs(atMicros - bar.date.latestMicros()) > KEPT_MICROS;
         boolean any = false;
         for (OfTrader own : byTrader.values()) {
-            any |= own.bars.removeIf(bar -> Math.abs(atMicros - bar.date.latestMicros()) > KEPT_MICROS);
+            own.bars.stream().filter(old).forEach(bar -> noteForgotten(bar, atMicros));
+            any |= own.bars.removeIf(old);
             any |= own.folds.removeIf(fold -> Math.abs(atMicros - fold.throughMicros()) > KEPT_MICROS);
         }
         byTrader.values().removeIf(own -> own.bars.isEmpty() && own.folds.isEmpty());

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The leases that have not lapsed on one shard. When each was last renewed is known only to the leader, and is never logged. */
+/** The leases that have not lapsed on one shard. Only the leader knows when each was last renewed, but it logs some renewals. */
 public final class Leases {
     public static final int OF_TRADER_MAX = 100;
     public static final int LEASES_MAX = 10_000;
@@ -19,8 +19,60 @@ public final class Leases {
 
     private final Map<Lease.Id, Lease> live = new LinkedHashMap<>();
 
-    public Leases(List<Lease> stored) {
+    private final Map<Lease.Id, Renewal> renewals = new LinkedHashMap<>();
+    private final Map<Lease.Id, Silence> silences = new LinkedHashMap<>();
+
+    /** Leaders that inherited a lease have served for this long, and none has had a renewal. It is stored. */
+    public record Silence(Lease.Id lease, long micros) {}
+
+    /** A lease's bot was alive at this time. It is stored. */
+    public record Renewal(Lease.Id lease, long micros) {}
+
+    public Leases(List<Lease> stored, List<Renewal> logged, List<Silence> unheard) {
         stored.forEach(lease -> live.put(lease.id(), lease));
+        logged.forEach(this::note);
+        unheard.forEach(silence -> silences.put(silence.lease, silence));
+    }
+
+    public List<Silence> silences() {
+        return List.copyOf(silences.values());
+    }
+
+    public @Nullable Silence silenceOf(Lease.Id id) {
+        return silences.get(id);
+    }
+
+    /** A new leader has heard from no bot. Returns whether anything has changed. */
+    public boolean inherit() {
+        int before = silences.size();
+        live.keySet().forEach(id -> silences.putIfAbsent(id, new Silence(id, 0)));
+        return silences.size() > before;
+    }
+
+    /** Returns whether there were any. */
+    public boolean lengthenSilences(long byMicros) {
+        silences.replaceAll((id, silence) -> new Silence(id, silence.micros + byMicros));
+        return !silences.isEmpty();
+    }
+
+    public List<Renewal> renewals() {
+        return List.copyOf(renewals.values());
+    }
+
+    /** The time of its last logged renewal, or 0. */
+    public long renewedMicros(Lease.Id id) {
+        Renewal last = renewals.get(id);
+        return last == null ? 0 : last.micros;
+    }
+
+    /** Returns whether its lease is live. */
+    public boolean note(Renewal renewal) {
+        if (!live.containsKey(renewal.lease)) {
+            return false;
+        }
+        silences.remove(renewal.lease);
+        renewals.put(renewal.lease, renewal);
+        return true;
     }
 
     public List<Lease> all() {
@@ -41,6 +93,7 @@ public final class Leases {
 
     /** Returns whether it was live. */
     public boolean remove(Lease.Id id) {
+        renewals.remove(id);
         return live.remove(id) != null;
     }
 

@@ -34,6 +34,10 @@ public record MassCancel(
     /** Where an order's sender has put it, by other means than a date. */
     private enum Place {
         BEFORE,
+        /** It is ended if the dates agree, and is otherwise in doubt. */
+        PERHAPS_BEFORE,
+        /** It is in doubt whatever the dates say, since they come from a clock that may have been set back. */
+        PERHAPS_AFTER,
         AFTER,
         UNKNOWN
     }
@@ -47,10 +51,18 @@ public record MassCancel(
         return new MassCancel(orders, 0, 0, TokenRange.NONE, null, false, false, null, null);
     }
 
-    /** The same request, with the date of another attempt. */
-    public MassCancel dated(ChangeDate other, long afterMicros) {
+    /** The same request, with the times of another attempt. */
+    public MassCancel datedAs(CancelAllBars.Bar other, long afterMicros) {
         return new MassCancel(
-                orders, afterMicros, sparesThroughMicros, behind, logon, resent, sparesOperators, sent, other);
+                orders,
+                afterMicros,
+                sparesThroughMicros,
+                behind,
+                logon,
+                resent,
+                sparesOperators,
+                other.name().sent(),
+                other.date());
     }
 
     /** An order whose own date is vague is covered only if all of that date is. */
@@ -58,8 +70,8 @@ public record MassCancel(
         return selects(order)
                 && switch (placeOf(order)) {
                     case BEFORE -> true;
-                    case AFTER -> false;
-                    case UNKNOWN ->
+                    case AFTER, PERHAPS_AFTER -> false;
+                    case UNKNOWN, PERHAPS_BEFORE ->
                         isDatedBy(
                                 order.vagueDate() == null
                                         ? earliestMicros(order)
@@ -77,8 +89,11 @@ public record MassCancel(
         return selects(order)
                 && !covers(order)
                 && !behind.has(order)
-                && (takenOver || placeOf(order) == Place.UNKNOWN)
-                && isDatedBy(earliestMicros(order), micros);
+                && switch (placeOf(order)) {
+                    case PERHAPS_BEFORE, PERHAPS_AFTER -> true;
+                    case UNKNOWN -> isDatedBy(earliestMicros(order), micros);
+                    case BEFORE, AFTER -> takenOver && isDatedBy(earliestMicros(order), micros);
+                };
     }
 
     /** Whether it selects an order that is from before this time, and that its engine has not numbered after it. */
@@ -105,7 +120,10 @@ public record MassCancel(
         FixOrigin entry = order.submitted().options().fix();
         Place byEngine = behind.has(order) ? Place.AFTER : entry == null ? Place.UNKNOWN : placeOf(entry);
         ChangeDate vague = order.vagueDate();
-        if (byEngine != Place.UNKNOWN || resent || vague == null || date == null || !vague.sharesSourceWith(date)) {
+        // Copies with PossResend come in their first order.
+        boolean twoCopies = entry != null && entry.number() == null && number() == null;
+        boolean goesByArrival = byEngine == Place.UNKNOWN ? !resent : byEngine == Place.PERHAPS_BEFORE && twoCopies;
+        if (!goesByArrival || vague == null || date == null || !vague.sharesSourceWith(date)) {
             return byEngine;
         }
         return vague.sequence() <= date.sequence() ? Place.BEFORE : Place.AFTER;
@@ -115,21 +133,29 @@ public record MassCancel(
     private Place placeOf(FixOrigin entry) {
         FixOrigin.SessionLogon by = entry.enteredBy();
         MessageNumber own = entry.number();
+        MessageNumber number = number();
         if (logon == null || by == null) {
             return Place.UNKNOWN;
         } else if (entry.token() != 0 && entry.follows(logon)) {
             return Place.AFTER;
-        } else if ((!resent && entry.precedes(logon)) || (own != null && own.isBelow(number()))) {
+        } else if (!resent && entry.precedes(logon)) {
             return Place.BEFORE;
-        } else if (own != null && own.isAbove(number())) {
-            return Place.AFTER;
+        } else if (own != null && own.isLowerThan(number)) {
+            return by.equals(logon) || own.isBelow(number) ? Place.BEFORE : Place.PERHAPS_BEFORE;
+        } else if (number != null && number.isLowerThan(own)) {
+            return by.equals(logon) || number.isBelow(own) ? Place.AFTER : Place.PERHAPS_AFTER;
         }
         // A copy with no number is timed by its TransactTime, so only then does the order's count.
-        long micros = own != null && number() != null ? own.sentMicros() : entry.firstSentMicros();
-        boolean earlier = (resent || entry.token() == 0)
-                && micros != 0
-                && EngineTime.of(by.senderCompId(), micros, own).isNoLaterThan(sent);
-        return earlier ? Place.BEFORE : Place.UNKNOWN;
+        long micros = own != null && number != null ? own.sentMicros() : entry.firstSentMicros();
+        if (sent == null
+                || micros == 0
+                || !(resent || entry.token() == 0)
+                || !EngineTime.of(by.senderCompId(), micros, own).mayPrecede(sent)) {
+            return Place.UNKNOWN;
+        }
+        return sent.spanMicros() == 0 || micros < sent.micros() - sent.spanMicros()
+                ? Place.BEFORE
+                : Place.PERHAPS_BEFORE;
     }
 
     private @Nullable MessageNumber number() {

@@ -20,25 +20,49 @@ public final class StandingCancels {
             List<Lease> leases,
             DismissedIds dismissed,
             List<FoldedCancels> folds,
-            List<RuledOutNames.Answer> ruledOut) {
-        public static final State NONE =
-                new State(List.of(), List.of(), List.of(), DismissedIds.NONE, List.of(), List.of());
+            List<RuledOutNames.Answer> ruledOut,
+            List<Leases.Renewal> renewals,
+            List<CancelAllBars.Forgotten> forgotten,
+            List<Leases.Silence> silences) {
+        public static final State NONE = new State(
+                List.of(),
+                List.of(),
+                List.of(),
+                DismissedIds.NONE,
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of());
 
         public State {
-            ruledOut = Objects.requireNonNullElse(ruledOut, List.of()); // Up to release 0.5.0 there were none.
+            // Up to release 0.5.0 there were none of these.
+            ruledOut = Objects.requireNonNullElse(ruledOut, List.of());
+            renewals = Objects.requireNonNullElse(renewals, List.of());
+            forgotten = Objects.requireNonNullElse(forgotten, List.of());
+            silences = Objects.requireNonNullElse(silences, List.of());
         }
     }
 
     public StandingCancels(State stored) {
-        cancelAlls = new CancelAllBars(stored.cancelAlls, stored.folds);
+        cancelAlls = new CancelAllBars(stored.cancelAlls, stored.folds, stored.forgotten);
         ids = new IdBars(stored.ids);
-        leases = new Leases(stored.leases);
+        leases = new Leases(stored.leases, stored.renewals, stored.silences);
         ruledOut = new RuledOutNames(stored.ruledOut);
         dismissed = stored.dismissed;
     }
 
     public State state() {
-        return new State(cancelAlls.all(), ids.all(), leases.all(), dismissed, cancelAlls.folds(), ruledOut.all());
+        return new State(
+                cancelAlls.all(),
+                ids.all(),
+                leases.all(),
+                dismissed,
+                cancelAlls.folds(),
+                ruledOut.all(),
+                leases.renewals(),
+                cancelAlls.forgotten(),
+                leases.silences());
     }
 
     public CancelAllBars cancelAlls() {

@@ -5,6 +5,7 @@ import io.crossvenue.core.cancel.CancelAllBars;
 import io.crossvenue.core.cancel.CancelAllBars.RequestName;
 import io.crossvenue.core.cancel.DismissedIds;
 import io.crossvenue.core.cancel.Lease;
+import io.crossvenue.core.cancel.Leases;
 import io.crossvenue.core.cancel.MassCancel;
 import io.crossvenue.core.order.FixOrigin;
 import io.crossvenue.core.order.OrderKey;
@@ -91,6 +92,30 @@ public sealed interface CancelCommand extends Command {
         @Override
         public boolean applyTo(Ledger ledger, long atMicros) {
             return ledger.cancels().leases().put(lease);
+        }
+    }
+
+    /** A new leader begins to count each lease's silence, until its next {@link NoteRenewal}. */
+    record InheritLeases() implements CancelCommand {
+        @Override
+        public boolean applyTo(Ledger ledger, long atMicros) {
+            return ledger.cancels().leases().inherit();
+        }
+    }
+
+    /** The leader has served for this much longer. */
+    record LengthenSilences(long byMicros) implements CancelCommand {
+        @Override
+        public boolean applyTo(Ledger ledger, long atMicros) {
+            return ledger.cancels().leases().lengthenSilences(byMicros);
+        }
+    }
+
+    /** Tells later leaders that a lease's bot was alive. */
+    record NoteRenewal(Leases.Renewal renewal) implements CancelCommand {
+        @Override
+        public boolean applyTo(Ledger ledger, long atMicros) {
+            return ledger.cancels().leases().note(renewal);
         }
     }
 

@@ -308,6 +308,7 @@ public final class Ledger {
         }
         if (next.atLeast(LedgerRules.FROM_0_6) && !rules.atLeast(LedgerRules.FROM_0_6)) {
             positions.keepRecords(desk(), version, atMicros, FreedBookings.lastMicros(desk(), alerts));
+            cancels.cancelAlls().beginNotingForgotten(version > 0, atMicros);
         }
         rules = next;
         return true;

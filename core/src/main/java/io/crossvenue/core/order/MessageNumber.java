@@ -11,10 +11,12 @@ import org.jspecify.annotations.Nullable;
 public record MessageNumber(long numbering, long sequence, long sentMicros) {
     /** A standby may use the same numbers unnoticed, so they count only where the times do not contradict them. */
     public boolean isBelow(@Nullable MessageNumber other) {
-        return other != null
-                && numbering == other.numbering
-                && sequence < other.sequence
-                && sentMicros <= other.sentMicros;
+        return other != null && isLowerThan(other) && sentMicros <= other.sentMicros;
+    }
+
+    /** By the numbers alone. If the times contradict them, either a standby sent one of the two, or a clock was set back. */
+    public boolean isLowerThan(@Nullable MessageNumber other) {
+        return other != null && numbering == other.numbering && sequence < other.sequence;
     }
 
     public boolean isAbove(@Nullable MessageNumber other) {

@@ -67,6 +67,19 @@ class StandingCancelsTest {
     }
 
     @Test
+    void aSnapshotKnowsHowLateAForgottenCancelCanBeEvenFromBeforeAnUpgrade() {
+        long upgradedMicros = CancelAllBars.KEPT_MICROS + 5;
+        cancels.cancelAlls().add(bar("ann", "C1", 9), false);
+        cancels.cancelAlls().beginNotingForgotten(true, upgradedMicros);
+        assertThat(cancels.forgetOld(2 * upgradedMicros)).isTrue();
+
+        CancelAllBars restored = new StandingCancels(cancels.state()).cancelAlls();
+
+        assertThat(restored.forgottenThroughMicros("ann")).isEqualTo(9);
+        assertThat(restored.forgottenThroughMicros("bob")).isEqualTo(5);
+    }
+
+    @Test
     void anyNumberOfCancelsOfOneContractBarNoOther() {
         CancelAllBars bars = cancels.cancelAlls();
         IntStream.rangeClosed(1, 3 * CancelAllBars.BARS_MAX).forEach(n -> bars.add(bar("ann", "C1", n), true));

@@ -5,15 +5,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossvenue.core.cancel.Lease;
 import io.crossvenue.core.cancel.Leases;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class LeaseRoomTest {
     @Test
     void eachTraderHasRoomForAFewHoweverManyTheOthersHold() {
-        Leases leases = new Leases(IntStream.range(0, Leases.LEASES_MAX)
-                .mapToObj(n -> lease("T" + n / Leases.OF_TRADER_MAX, n))
-                .toList());
+        Leases leases = new Leases(
+                IntStream.range(0, Leases.LEASES_MAX)
+                        .mapToObj(n -> lease("T" + n / Leases.OF_TRADER_MAX, n))
+                        .toList(),
+                List.of(),
+                List.of());
 
         for (int n = 0; n < Leases.OF_TRADER_MIN; n++) {
             assertThat(leases.put(lease("late", n))).isTrue();

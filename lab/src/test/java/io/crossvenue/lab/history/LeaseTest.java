@@ -366,6 +366,60 @@ class LeaseTest {
         assertThat(routers.liveAtVenue()).isOne();
     }
 
+    @ParameterizedTest
+    @CsvSource({"30000, 5000", "3000, 2000"})
+    void leadersThatKeepChangingKeepALiveBotsOrdersAndNotADeadOnes(int ttlMillis, int termMillis) {
+        Lease lease = new Lease(LEASE.id(), ttlMillis);
+        quote();
+        routers.ask(front -> front.renewLease(lease, front.now()));
+        for (int passed = 0; passed < 3 * ttlMillis; passed += termMillis) {
+            replaceLeader();
+            routers.runFor(termMillis / 2);
+            routers.result(routers.leader().send(front -> front.renewLease(lease, front.now())));
+            routers.runFor(termMillis / 2);
+        }
+        for (int silent = termMillis / 2; silent < 2 * ttlMillis; silent += termMillis) {
+            if (silent < ttlMillis) {
+                assertThat(routers.liveAtVenue()).isOne();
+            }
+            replaceLeader();
+            routers.runFor(termMillis);
+        }
+
+        assertThat(routers.order("quote").stop()).isEqualTo(Stop.LEASE);
+    }
+
+    @Test
+    void neitherFurtherLeadersNorALateSubmitPassForARenewal() {
+        routers.ask(front -> front.renewLease(new Lease(LEASE.id(), 20_000), front.now()));
+        routers.play(new VenueEvent.Halt(22.0));
+        routers.runFor(100);
+        routers.ask(front -> front.submit(key("quote"), LEASED));
+        routers.nodes.forEach(node -> node.host.kill());
+        routers.runFor(30_000);
+        routers.nodes.forEach(Routers.Node::start);
+        routers.awaitReady();
+
+        for (int leaders = 0; leaders < 3; leaders++) {
+            routers.runFor(4_000);
+            // Its final refusal moves the log's clock.
+            assertThat(routers.refusal(routers.send(front -> front.submit(
+                            key("late"), RESTING.with(OrderOptions.NONE.withEnterByMicros(front.clockMicros() - 1))))))
+                    .isEqualTo(Refusal.Kind.NEVER_ENTERED);
+            replaceLeader();
+        }
+
+        assertThat(routers.order("quote").stop()).isNull();
+        assertThat(routers.childrenAtVenue()).isZero();
+    }
+
+    private void replaceLeader() {
+        Routers.Node last = routers.leader();
+        last.host.kill();
+        routers.leader();
+        last.start();
+    }
+
     private void quote() {
         renew();
         routers.ask(front -> front.submit(key("quote"), LEASED));

@@ -37,8 +37,8 @@ public record LastWord(Timing timing, long nowMicros) {
     /** A change of this age loses the benefit of the doubt. */
     static final long HELD_MICROS = 250_000;
 
-    /** Cancel-alls are kept for 5 minutes, and the clock that dates a copy may be 2 minutes off. */
-    private static final long COPY_AGE_MAX_MICROS = CancelAllBars.KEPT_MICROS - 120_000_000;
+    /** The clock that dates the copy of a FIX order may be this far off. */
+    private static final long ENGINE_ERROR_MICROS = 120_000_000;
 
     /** Where a change that is already saved stands to this one. */
     private enum Saved {
@@ -98,7 +98,9 @@ public record LastWord(Timing timing, long nowMicros) {
                 latest = Collections.max(List.of(latest, compareStrictly(cancel)));
             }
             refuseIfOvertaken(latest, "cancel of all such orders");
-            if (timing.firstSentMicros() != 0 && nowMicros - own.earliestMicros() > COPY_AGE_MAX_MICROS) {
+            long forgottenMicros =
+                    Math.min(bars.forgottenThroughMicros(key.trader()), nowMicros - CancelAllBars.KEPT_MICROS);
+            if (timing.firstSentMicros() != 0 && own.earliestMicros() < forgottenMicros + ENGINE_ERROR_MICROS) {
                 throw new Refusal(
                         Kind.OVERTAKEN,
                         "the order was first sent over 3 minutes ago, and a cancel of all such orders may have followed it; send a new one");

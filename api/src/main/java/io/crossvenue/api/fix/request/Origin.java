@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param replayed the trader's engine has sent it again by number, perhaps long after the trader wanted it
  * @param renumbered it has PossResend, so the request may first have had another number
  * @param copiesStaleAtMicros when all that the trader sent before this copy of the message is stale
- * @param decidedMicros when the trader first sent this request, by its own clock, as far as the message shows
- * @param transactMicros the earlier of that and its TransactTime, which a copy with PossResend would keep
+ * @param decided when the trader first sent this request, as far as the message shows
+ * @param transactMicros the latest that its TransactTime can mean, which a copy with PossResend would keep
  */
 public record Origin(
         String type,
@@ -28,11 +28,18 @@ public record Origin(
         boolean renumbered,
         long staleAtMicros,
         long copiesStaleAtMicros,
-        long decidedMicros,
+        Decided decided,
         long transactMicros,
         ReturnAddress address) {
 
     private static final long SECOND_MICROS = 1_000_000;
+
+    /**
+     * A span on the trader's clock.
+     *
+     * @param backdated it is that of an earlier message
+     */
+    public record Decided(long earliestMicros, long latestMicros, boolean backdated) {}
 
     static Origin of(Inbound message, int idTag) {
         return named(message, message.text(idTag));
@@ -59,36 +66,42 @@ public record Origin(
                 message.flag(Tag.POSS_RESEND),
                 firstSentMicros + Header.AGE_MICROS_MAX,
                 Math.max(firstSentMicros, message.micros(Tag.SENDING_TIME)) + Header.AGE_MICROS_MAX,
-                decidedMicros(message),
-                Math.min(firstSentMicros, transactMicros(message)),
+                decided(message),
+                Math.min(sentByMicros(message), transactMicros(message)),
                 ReturnAddress.of(message));
     }
 
     private static long transactMicros(Inbound message) {
         try {
             return message.has(Tag.TRANSACT_TIME)
-                    ? message.micros(Tag.TRANSACT_TIME) + (hasFraction(message) ? 0 : SECOND_MICROS)
+                    ? message.micros(Tag.TRANSACT_TIME) + cutMicros(message, Tag.TRANSACT_TIME)
                     : Long.MAX_VALUE;
         } catch (BadField onlyCopiesNeedIt) {
             return Long.MAX_VALUE;
         }
     }
 
-    private static boolean hasFraction(Inbound message) {
-        return message.text(Tag.TRANSACT_TIME).contains(".");
+    /** How much may have been cut from a time that is stated in whole seconds. */
+    private static long cutMicros(Inbound message, int tag) {
+        return message.text(tag).contains(".") ? 0 : SECOND_MICROS - 1;
+    }
+
+    private static long sentByMicros(Inbound message) {
+        return message.firstSentMicros() + cutMicros(message, Tag.SENDING_TIME);
     }
 
     /** A PossResend has a new SendingTime, so only its TransactTime says where it stands to a cancel of all orders. */
-    private static long decidedMicros(Inbound message) {
+    private static Decided decided(Inbound message) {
         boolean ordered = message.type().equals("D") || message.type().equals("q");
-        if (!ordered || !message.flag(Tag.POSS_RESEND) || !message.has(Tag.TRANSACT_TIME)) {
-            return message.firstSentMicros();
+        long micros = ordered && message.flag(Tag.POSS_RESEND) && message.has(Tag.TRANSACT_TIME)
+                ? message.micros(Tag.TRANSACT_TIME)
+                : Long.MAX_VALUE;
+        if (micros >= sentByMicros(message)) {
+            return new Decided(message.firstSentMicros(), message.firstSentMicros(), false);
         }
-        long transactMicros = message.micros(Tag.TRANSACT_TIME);
-        // A time in whole seconds may have been cut short, and a cancel that is dated too early spares orders.
-        boolean cutShort = message.type().equals("q")
-                && transactMicros % SECOND_MICROS == 0
-                && (!hasFraction(message) || message.firstSentMicros() % SECOND_MICROS == 0);
-        return Math.min(message.firstSentMicros(), transactMicros + (cutShort ? SECOND_MICROS : 0));
+        // Some clocks count whole seconds, and still write a fraction.
+        boolean whole = micros % SECOND_MICROS == 0 && message.firstSentMicros() % SECOND_MICROS == 0;
+        long latestMicros = micros + (whole ? SECOND_MICROS - 1 : cutMicros(message, Tag.TRANSACT_TIME));
+        return new Decided(micros, Math.min(sentByMicros(message), latestMicros), true);
     }
 }

@@ -2,6 +2,7 @@ package io.crossvenue.router.shard.leader;
 
 import io.crossvenue.core.ChangeDate;
 import io.crossvenue.core.cancel.CancelAllBars;
+import io.crossvenue.core.cancel.EngineTime;
 import io.crossvenue.core.cancel.MassCancel;
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.ledger.CancelCommand;
@@ -47,26 +48,35 @@ public record CancelReach(CancelCommand.CancelAll command, boolean leavesDoubt) 
                 date);
         // A repeat stops nothing more, so it leaves the doubt of its first attempt.
         CancelAllBars.Bar bar = new CancelAllBars.Bar(call.orders(), date, call.name());
-        ChangeDate first = bars.firstDateOf(bar);
+        CancelAllBars.Bar attempt = bars.firstAttemptOf(bar);
+        ChangeDate first = attempt.date();
         boolean takenOver = epoch != null && ledger.epochs().isTakenOver(epoch);
-        MassCancel saved = cancel.dated(first, sureMicros(first) + errorMicros);
-        // An exact cancel spares nothing that had entered by its own time.
-        long sinceMicros = sureMicros(first) < first.latestMicros()
-                ? first.earliestMicros() - LastWord.TOLERANCE_MICROS
-                : saved.sparesAfterMicros();
+        MassCancel saved = cancel.datedAs(attempt, sureMicros(first) + errorMicros);
         boolean leavesDoubt = anyUnstopped(
                 ledger,
                 trader,
-                takenOver ? 0 : sinceMicros,
+                takenOver ? 0 : sparesFromMicros(saved, attempt),
                 order -> saved.sparesInDoubt(order, first.latestMicros() + errorMicros, takenOver));
         return new CancelReach(
                 new CancelCommand.CancelAll(cancel, date, call.name()),
-                leavesDoubt || (cancel.resent() && bars.has(bar) && firstSparedAnEarlierOrder(ledger, cancel, first)));
+                leavesDoubt || (cancel.resent() && bars.has(bar) && firstSparedAnEarlierOrder(ledger, saved, first)));
+    }
+
+    /** No order that had entered before this time is spared in doubt. */
+    private static long sparesFromMicros(MassCancel saved, CancelAllBars.Bar attempt) {
+        ChangeDate date = attempt.date();
+        EngineTime sent = attempt.name().sent();
+        if (attempt.name().resent() && sent != null && sent.number() != null) {
+            // A replay's date is too late by as much as its engine's clock has been set back.
+            return date.earliestMicros() - CancelAllBars.KEPT_MICROS;
+        }
+        return sureMicros(date) < date.latestMicros()
+                ? date.earliestMicros() - LastWord.TOLERANCE_MICROS
+                : saved.sparesAfterMicros();
     }
 
     /** The first attempt's Logon is not stored, so only the orders that it left show that it had been taken over. */
     private static boolean firstSparedAnEarlierOrder(Ledger ledger, MassCancel copy, ChangeDate first) {
-
         return anyUnstopped(
                 ledger,
                 copy.orders().trader(),

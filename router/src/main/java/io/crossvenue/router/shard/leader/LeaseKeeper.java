@@ -9,7 +9,6 @@ import io.crossvenue.core.cancel.Leases;
 import io.crossvenue.core.gateway.TokenBucket;
 import io.crossvenue.core.ledger.CancelCommand;
 import io.crossvenue.core.ledger.Ledger;
-import io.crossvenue.core.ledger.ShardCommand;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.session.SessionEpoch;
 import io.crossvenue.core.session.SessionEpochs;
@@ -25,8 +24,8 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /**
- * A leader's watch over its shard's leases. The log holds only that a lease began, changed its length or lapsed. Renewals
- * stay in this memory, so a new leader gives every lease its whole length again.
+ * A leader's watch over its shard's leases. The log holds that a lease began, changed its length or lapsed. Most renewals
+ * stay in this memory, so a new leader gives a lease its whole length again, less the silence that earlier leaders have logged.
  */
 public final class LeaseKeeper {
     /** A new leader adds this to each lease, for the fronts to find it. */
@@ -50,6 +49,9 @@ public final class LeaseKeeper {
     private final Map<Lease.Id, Renewal> renewals = new LinkedHashMap<>();
     private final Map<String, TokenBucket> logged = new HashMap<>();
     private boolean reconsidering;
+
+    /** The served time through which the silence of inherited leases is logged. */
+    private long silenceLoggedNs = TAKEOVER_NS;
 
     private record Renewal(Timer timer, ChangeDate date) {}
 
@@ -97,12 +99,15 @@ public final class LeaseKeeper {
         handlers.on(Call.ProlongLease.class, (caller, call) -> prolong(caller, call.lease()));
         // The last leader may have had a renewal at any time until now, so no older one may change a length.
         ChangeDate unknown = new ChangeDate(0, term.wallMicros(), 0, 0);
-        long ledNs = term.nowNs() - Math.max(0, sinceLoggedTimeMicros()) * 1_000;
         for (Lease lease : leases().all()) {
             long lengthNs = lease.ttlMillis() * Time.MILLIS;
-            Timer whole = new Timer(ledNs, lengthNs, served.nowNs() + lengthNs + TAKEOVER_NS, 0);
-            renewals.put(lease.id(), new Renewal(whole, unknown));
+            long aliveNs = term.nowNs() - sinceLoggedRenewalNs(lease.id(), term.wallMicros());
+            Leases.Silence silence = leases().silenceOf(lease.id());
+            long leftNs = Math.max(0, lengthNs - (silence == null ? 0 : silence.micros() * 1_000));
+            Timer rest = new Timer(aliveNs, lengthNs, served.nowNs() + leftNs + TAKEOVER_NS, 0);
+            renewals.put(lease.id(), new Renewal(rest, unknown));
         }
+        term.leader.propose(new CancelCommand.InheritLeases());
         term.holdWhile(this::botMayBeDead);
         look();
     }
@@ -117,19 +122,26 @@ public final class LeaseKeeper {
                 && (term.wallMicros() - order.createdAtMicros()) * 1_000 > last.timer.lengthNs;
     }
 
-    /** It shows the next leader that the shard has not been without one for as long as a lease. */
-    private void logTimeForLongLeases() {
-        long sinceNs = sinceLoggedTimeMicros() * 1_000;
-        if (renewals.values().stream()
-                        .map(Renewal::timer)
-                        .anyMatch(timer -> timer.lengthNs >= LONG_NS && sinceNs > timer.lengthNs / 2)
-                && renewals.values().stream().noneMatch(each -> each.timer.inDoubt(term.nowNs()))) {
-            term.leader.propose(new ShardCommand.AdvanceClock(term.wallMicros()));
+    /** The steps grow, so that a long lease costs few entries. A leader that fails leaves a fifth of its time uncounted at most. */
+    private void logSilence(long servedNs) {
+        if (servedNs - silenceLoggedNs >= servedNs / 5) {
+            term.leader.propose(new CancelCommand.LengthenSilences((servedNs - silenceLoggedNs) / 1_000));
+            silenceLoggedNs = servedNs;
         }
     }
 
-    private long sinceLoggedTimeMicros() {
-        return term.wallMicros() - term.leader.ahead().clockMicros();
+    /** A leader logs a lease's first renewal. It also logs every other one of a long lease, so that a short failover holds no order. */
+    private void logNowAndThen(Lease.Id id, Timer timer) {
+        long micros = term.wallMicros() - Math.max(0, term.nowNs() - timer.beganNs) / 1_000;
+        if (leases().silenceOf(id) != null
+                || (timer.lengthNs >= LONG_NS && sinceLoggedRenewalNs(id, micros) > timer.lengthNs / 3)) {
+            term.leader.propose(new CancelCommand.NoteRenewal(new Leases.Renewal(id, micros)));
+        }
+    }
+
+    /** One in the future is from clocks that have since been set back, and proves no more than one as far in the past. */
+    private long sinceLoggedRenewalNs(Lease.Id id, long atMicros) {
+        return Math.abs(atMicros - leases().renewedMicros(id)) * 1_000;
     }
 
     private void renew(Caller caller, Lease lease) {
@@ -158,11 +170,18 @@ public final class LeaseKeeper {
             keep(lease.id(), new Renewal(timer.orLater(last.timer), newer ? lastWord.date() : last.date));
         }
         Notice saved = new Notice.Saved(caller.id());
-        if (unchanged && lease.equals(committed.cancels().leases().get(lease.id()))) {
+        if (unchanged && nextLeaderWouldGiveAllOf(lease)) {
             confirmations.whenConfirmed(() -> caller.tell(saved));
         } else {
             term.tellWhenCommitted(caller, saved);
         }
+    }
+
+    private boolean nextLeaderWouldGiveAllOf(Lease lease) {
+        Leases saved = committed.cancels().leases();
+        return lease.equals(saved.get(lease.id()))
+                && saved.silenceOf(lease.id()) == null
+                && saved.renewedMicros(lease.id()) == leases().renewedMicros(lease.id());
     }
 
     /** The key may have been revoked on a shard that is down, so it can neither begin a lease nor change its length. */
@@ -181,6 +200,7 @@ public final class LeaseKeeper {
 
     private void keep(Lease.Id id, Renewal renewal) {
         Renewal last = renewals.put(id, renewal);
+        logNowAndThen(id, renewal.timer);
         // Its orders may have let a better price go by. Many bots renew at once, and share one look.
         if (last != null && last.timer.inDoubt(term.nowNs()) && !reconsidering) {
             reconsidering = true;
@@ -222,7 +242,7 @@ public final class LeaseKeeper {
                     .map(Map.Entry::getKey)
                     .toList()
                     .forEach(this::lapse);
-            logTimeForLongLeases();
+            logSilence(nowNs);
         }
     }
 
