@@ -73,3 +73,21 @@ That was fixed in `1aa2ce35`. At `fde66423`, seeds 2041 to 2200 all pass with th
 ## A kill with the rescue key
 `RescueKill` cuts the power of all routers after trading, and leaves only one shard's routers up. One kill in the rescuer's name must end that shard's children, and still be on when the others return.
 Seeds 1 to 120 passed, and seven of them made the kill while no key could be confirmed. The simulator has no HTTP port, so it does not check the key's file or a revoked key.
+
+## What the bugs of 0.5.0 needed
+
+Testers found bugs where no seed went, so these draws were added. Each has a random stream of its own, and `CampaignTest` runs their seeds on top of those that it ran before.
+Each was forced on 40 seeds, and all 200 passed.
+
+| Draw | Share of seeds | Forced from seed | Children in the 40 |
+|---|--:|--:|--:|
+| Closes among mixed size steps. In half, an operator makes a listing whole while fractions are held. | 4% | 83100000 | 24,748 |
+| Large orders in thin books that refill quickly | 2% | 83200000 | 123,197 |
+| Lost and late children on a `none` venue, which an operator settles | 4% | 83300000 | 22,758 |
+| Little cash, and lost acknowledgements | 4% | 83400000 | 38,768 |
+| Full or hung disks: a leader's or a follower's, also in a bare majority; all followers'; all routers' | 10% | 83500000 | 23,314 |
+
+**A draw that was wrong.** The operator first made the whole *venue's* `sizeStep` 1, while the venue went on filling fractions, and 19 of 40 seeds failed. That setting is a claim about the venue.
+The manual says that a fill which breaks it quarantines the venue, and so it did. Such fills stayed unbooked and their orders paused. No run tried putting the step back.
+
+**Still not drawn.** A disk that fails every write, and a fault of only the log's or the archive's volume. `SickDisksTest` and `HungDiskTest` script those.

@@ -142,7 +142,7 @@ public final class Storage {
 
     /** No sync returns before this time has passed. */
     public void hangFor(long ns) {
-        hungUntilNs = world.nowNs() + ns;
+        hungUntilNs = Math.max(hungUntilNs, world.nowNs() + ns);
     }
 
     void blockForSync() {

@@ -33,6 +33,8 @@ public final class Coverage {
             Fault.class,
             Trouble.class,
             RareFaults.Upheaval.class,
+            SickDisks.Role.class,
+            CoarserStep.Happening.class,
             Growth.Happening.class,
             CrashInAMove.Happening.class,
             Vouch.Happening.class,

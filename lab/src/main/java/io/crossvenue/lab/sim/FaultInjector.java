@@ -237,7 +237,7 @@ final class FaultInjector {
         return () -> router.machine().disk().setSyncDelay(null);
     }
 
-    private static Runnable fillDisk(SimRouter router) {
+    static Runnable fillDisk(SimRouter router) {
         router.machine().disk().setFull(true);
         return () -> router.machine().disk().setFull(false);
     }

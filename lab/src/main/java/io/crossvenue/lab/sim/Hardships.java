@@ -21,7 +21,11 @@ final class Hardships {
         CANCEL_BY_HAND(0.08),
         FRACTIONS(0.2),
         KALSHI(0.05),
-        CLOSES_AMONG_BUSTS(0.06);
+        CLOSES_AMONG_BUSTS(0.06),
+        CLOSES_AMONG_MIXED_STEPS(0.04),
+        MANY_CHILDREN(0.02),
+        CHILDREN_LEFT_TO_AN_OPERATOR(0.04),
+        LITTLE_CASH_AND_LOST_ACKS(0.04);
 
         private final double shareOfSeeds;
 
@@ -79,7 +83,49 @@ final class Hardships {
             case KALSHI -> speakKalshi(anyVenue());
             case FRACTIONS -> someVenues().forEach(this::fillFractions);
             case CLOSES_AMONG_BUSTS -> bustUnderRestingOrders();
+            case CLOSES_AMONG_MIXED_STEPS -> mixSteps();
+            case MANY_CHILDREN -> workThinBooks();
+            case CHILDREN_LEFT_TO_AN_OPERATOR -> loseChildrenForGood(anyVenue());
+            case LITTLE_CASH_AND_LOST_ACKS -> someVenues().forEach(this::prefund);
         }
+    }
+
+    /** Two traders hold everything, in fractions on one venue at least. {@link TraderHabits} and {@link CoarserStep} do the rest. */
+    private void mixSteps() {
+        sets.add("traders=2");
+        sets.add("orders.size=" + pick("{median: 5, p99: 50}", "{median: 300, p99: 3000}"));
+        String whole = anyVenue();
+        base.venueNames().stream()
+                .filter(venue -> !venue.equals(whole))
+                .limit(random.nextInt(1, 4))
+                .forEach(this::fillFractions);
+    }
+
+    /** A few large orders take each small refill. */
+    private void workThinBooks() {
+        sets.add("market.topSize=" + pick(3, 20));
+        sets.add("market.refillMs=" + pick(10, 50));
+        sets.add("orders.workForMs=" + pick(2_000, 5_000));
+        event(
+                anyTime() / 2,
+                "do: burst, contract: %s, orders: %d, withinMs: 500, side: %s, size: {median: 100000, p99: 200000}, reach: ['0.03', '0.10']",
+                busyContract(),
+                pick(1, 4),
+                pick("buy", "sell", "both"));
+    }
+
+    /** {@link HastyOperator} settles them. Some have filled, and some arrive afterwards. */
+    private void loseChildrenForGood(String venue) {
+        set(venue, "finality", "none");
+        for (String fault : List.of("lostOrder", "lateOrder", "lostAck", "lostAnswer")) {
+            set(venue, "faults." + fault, pick(0.05, 0.2));
+        }
+    }
+
+    private void prefund(String venue) {
+        set(venue, "cash", pick("'50'", "'500'", "'5000'"));
+        set(venue, "faults.lostAck", pick(0.1, 0.3));
+        set(venue, "faults.lostOrder", pick(0.0, 0.1));
     }
 
     /**

@@ -29,15 +29,15 @@ final class HastyOperator {
         this.loop = loop;
         this.cluster = cluster;
         random = randomFor(setup.scenario().seed());
-        present = setup.varied() && attends(random);
+        present = setup.varied() && attends(setup.scenario().seed(), random);
     }
 
     static boolean attends(long seed) {
-        return attends(randomFor(seed));
+        return attends(seed, randomFor(seed));
     }
 
-    private static boolean attends(RandomGenerator random) {
-        return random.nextDouble() < SHARE_OF_SEEDS;
+    private static boolean attends(long seed, RandomGenerator random) {
+        return random.nextDouble() < SHARE_OF_SEEDS || Hardships.Kind.CHILDREN_LEFT_TO_AN_OPERATOR.isDrawnBy(seed);
     }
 
     private static RandomGenerator randomFor(long seed) {

@@ -187,6 +187,8 @@ public final class Simulation {
                     .perhapsVouch(scenario.endMicros() * 1_000);
             rareFaults.start();
             money.start();
+            new SickDisks(world, cluster, scenario, story::add).perhapsStrike();
+            new CoarserStep(world, desk, cluster, scenario).perhapsEdit();
             restore.perhapsBackUp(scenario);
             cluster.growth.perhapsGrow(scenario.endMicros() * 1_000);
         }

@@ -44,6 +44,7 @@ final class TraderHabits implements FrontDialer.Habits {
         POST_ONLY,
         REDUCE_ONLY,
         RESTING_CLOSE,
+        CLOSE_AMONG_MIXED_STEPS,
         LATE_REPEAT,
         READ_ELSEWHERE,
         AMENDED,
@@ -69,6 +70,7 @@ final class TraderHabits implements FrontDialer.Habits {
     private final boolean choosy;
     private final boolean closes;
     private final boolean restsCloses;
+    private final boolean closesFractions;
     private final List<String> venues;
     private final double amendShare;
     private final double lateRepeatShare;
@@ -91,6 +93,9 @@ final class TraderHabits implements FrontDialer.Habits {
         closes = setup.scenario().seed() % 4 == 0;
         restsCloses = setup.varied()
                 && Hardships.Kind.CLOSES_AMONG_BUSTS.isDrawnBy(setup.scenario().seed());
+        closesFractions = setup.varied()
+                && Hardships.Kind.CLOSES_AMONG_MIXED_STEPS.isDrawnBy(
+                        setup.scenario().seed());
         venues = setup.scenario().venueNames();
     }
 
@@ -168,6 +173,10 @@ final class TraderHabits implements FrontDialer.Habits {
         OrderOptions options = terms.options();
         if (restsCloses && !terms.immediate() && order.clientOrderId().hashCode() % 5 != 0) {
             world.count(Whim.RESTING_CLOSE);
+            options = options.withReduceOnly(true);
+        }
+        if (closesFractions && order.clientOrderId().hashCode() % 3 == 0) {
+            world.count(Whim.CLOSE_AMONG_MIXED_STEPS);
             options = options.withReduceOnly(true);
         }
         if (!choosy) {

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -78,6 +79,7 @@ class CampaignTest {
                 SEEDS_WITHOUT_OPERATOR,
                 seed -> !HastyOperator.attends(seed)
                         && !Hardships.speaksKalshi(seed)
+                        && !drawsASpecialCase(seed)
                         && !Hardships.Kind.CLOSES_AMONG_BUSTS.isDrawnBy(seed));
 
         assertThat(passes(1, lastSeed).neverReached()).isSubsetOf(RARER);
@@ -85,15 +87,26 @@ class CampaignTest {
 
     /**
      * This is not one of a seed's draws, because it turns away the orders that would otherwise wait out an outage. Each time
-     * gets 30 seeds, and those that speak Kalshi's protocol come on top.
+     * gets 30 seeds, and those that speak Kalshi's protocol or draw a special case come on top.
      */
     @ParameterizedTest
     @CsvSource({"5, 1", "50, 31", "500, 61", "10000, 91"})
     void everyPromiseHoldsWhenOrdersHaveATimeToEnterBy(int withinMs, long firstSeed) throws InterruptedException {
         passes(
                 firstSeed,
-                lastSeed(firstSeed, 30, seed -> !Hardships.speaksKalshi(seed)),
+                lastSeed(firstSeed, 30, seed -> !Hardships.speaksKalshi(seed) && !drawsASpecialCase(seed)),
                 "orders.enterWithinMs=" + withinMs);
+    }
+
+    /** These make fewer orders trade, or keep a shard down through the other faults, so their seeds come on top too. */
+    private static boolean drawsASpecialCase(long seed) {
+        return SickDisks.isDrawnBy(seed)
+                || Stream.of(
+                                Hardships.Kind.CLOSES_AMONG_MIXED_STEPS,
+                                Hardships.Kind.MANY_CHILDREN,
+                                Hardships.Kind.CHILDREN_LEFT_TO_AN_OPERATOR,
+                                Hardships.Kind.LITTLE_CASH_AND_LOST_ACKS)
+                        .anyMatch(kind -> kind.isDrawnBy(seed));
     }
 
     /** Where a range of seeds must end in order to have so many that count. */
