@@ -7,7 +7,7 @@
 **Cause.** The leader took a new `Crossvenue-Decided` as proof of a new order, and our clients date every run afresh. It also asked for a date only once a loss had shown.
 
 **Fix.** A plain waiver counts as a possible loss. The command line, the Python client and the console send `Crossvenue-May-Repeat` with any id that they did not just make, and such a submit is refused while lost orders may be unnamed.
-`admin waive --nothing-restored` ends that. It speaks only for the starts since the desk last traded, so saying it after a power cut does not cover an earlier restore. A loss that shows later voids it.
+`admin waive --nothing-restored` ends that. It speaks only for [the last start](waiver-covers-an-unfinished-restore.md), so saying it after a power cut does not cover an earlier restore. A loss that shows later voids it.
 
 A model-run tester of that fix cut the power of one shard alone, and the statement then covered another shard's earlier restore. A shard that is open when a waiver is given for another now keeps its doubt (`WaiverAcrossShardsTest`).
 

@@ -74,6 +74,13 @@ class CommandOutcomeTest {
     }
 
     @Test
+    void aWaiverCanSayThatOfEveryStart() throws IOException {
+        routers.add(saying(200)).run("admin waive alder --never-restored");
+
+        assertThat(heard.get(0).body().path("neverRestored").asBoolean()).isTrue();
+    }
+
+    @Test
     void aRequotesLoneRepeatKeepsTheBatchsDate() throws IOException {
         routers.add(saying(200, "{\"amend\":[{\"status\":503}]}")).run("requote A=1");
 

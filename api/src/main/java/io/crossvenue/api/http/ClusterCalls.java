@@ -7,6 +7,7 @@ import io.crossvenue.api.json.JsonFields;
 import io.crossvenue.api.metrics.LatencySeries;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.RefusalCode;
+import io.crossvenue.core.history.IntactStarts;
 import io.crossvenue.platform.LinkQuality;
 import io.crossvenue.router.front.Front;
 import java.util.HashMap;
@@ -102,10 +103,17 @@ final class ClusterCalls {
         Front front = apiThread.front();
         String venue = DeskEditor.known("venue", call.path("venue"), front.desk()::venue)
                 .name();
-        boolean nothingRestored =
-                !call.saysNothing() && call.body("nothingRestored").flag("nothingRestored");
-        return front.waive(call.trader().name(), venue, nothingRestored, call.timing())
+        return front.waive(call.trader().name(), venue, intactStarts(call), call.timing())
                 .thenApply(saved -> HttpAnswer.empty(204));
+    }
+
+    private static IntactStarts intactStarts(HttpCall call) {
+        if (call.saysNothing()) {
+            return IntactStarts.NONE;
+        }
+        JsonFields body = call.body("nothingRestored", "neverRestored");
+        IntactStarts last = body.flag("nothingRestored") ? IntactStarts.LAST : IntactStarts.NONE;
+        return body.flag("neverRestored") ? IntactStarts.ALL : last;
     }
 
     CompletableFuture<HttpAnswer> vouch(HttpCall call) {

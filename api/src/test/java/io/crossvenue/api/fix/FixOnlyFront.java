@@ -6,6 +6,7 @@ import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.DeskVersion;
 import io.crossvenue.core.gateway.VenueFunds;
+import io.crossvenue.core.history.IntactStarts;
 import io.crossvenue.core.history.LostFills;
 import io.crossvenue.core.lead.ShardHealth;
 import io.crossvenue.core.order.Execution;
@@ -136,7 +137,7 @@ abstract class FixOnlyFront implements Front {
     }
 
     @Override
-    public CompletableFuture<?> waive(String by, String venue, boolean nothingRestored, Timing timing) {
+    public CompletableFuture<?> waive(String by, String venue, IntactStarts intact, Timing timing) {
         throw new UnsupportedOperationException();
     }
 

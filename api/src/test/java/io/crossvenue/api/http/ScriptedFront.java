@@ -17,6 +17,7 @@ import io.crossvenue.core.desk.Revision;
 import io.crossvenue.core.desk.Role;
 import io.crossvenue.core.desk.Trader;
 import io.crossvenue.core.gateway.VenueFunds;
+import io.crossvenue.core.history.IntactStarts;
 import io.crossvenue.core.history.LostFills;
 import io.crossvenue.core.lead.ShardHealth;
 import io.crossvenue.core.ledger.FirstSentOrders;
@@ -413,7 +414,7 @@ final class ScriptedFront implements Front {
     }
 
     @Override
-    public CompletableFuture<?> waive(String by, String venue, boolean nothingRestored, Timing timing) {
+    public CompletableFuture<?> waive(String by, String venue, IntactStarts intact, Timing timing) {
         return refuse(Refusal.Kind.UNAVAILABLE);
     }
 

@@ -105,23 +105,31 @@ final class ClusterCommands {
         @Option(
                 names = "--nothing-restored",
                 description =
-                        "State that no data folder was restored or replaced for this start, so that every order is taken. If that is untrue, an order can trade twice.")
+                        "State that no data folder was restored or replaced for the last start. If that is untrue, an order can trade twice.")
         boolean nothingRestored;
+
+        @Option(
+                names = "--never-restored",
+                description = "State the same of every start since the venue last listed its children.")
+        boolean neverRestored;
 
         @Override
         protected void run(ApiClient api) throws IOException, InterruptedException {
-            api.call(
-                    "POST",
-                    admin("venues", venue, "waiver"),
-                    nothingRestored ? body().put("nothingRestored", true) : null);
+            String statement = neverRestored ? "neverRestored" : nothingRestored ? "nothingRestored" : null;
+            api.call("POST", admin("venues", venue, "waiver"), statement == null ? null : body().put(statement, true));
             show(
                     body().put("venue", venue),
                     (out, asked) -> out.line(
-                            asked,
-                            "No order waits for {venue} now. It is checked when it returns."
-                                    + (nothingRestored
-                                            ? ""
-                                            : " Until then, orders that may repeat a forgotten one are refused. If no data folder was restored or replaced, run this again with --nothing-restored.")));
+                            asked, "No order waits for {venue} now. It is checked when it returns." + nextStep()));
+        }
+
+        private String nextStep() {
+            if (neverRestored) {
+                return "";
+            }
+            return nothingRestored
+                    ? " This covers only the last start. If possible repeats are still refused, and no earlier start was a restore, run this again with --never-restored."
+                    : " Until then, orders that may repeat a forgotten one are refused. If no data folder was restored or replaced, run this again with --nothing-restored.";
         }
     }
 

@@ -69,9 +69,6 @@ public interface History {
     /** Whether orders may be lacking since this time only because a waiver did not say that nothing was restored. */
     boolean onlyWaiverLeavesDoubtSince(long micros);
 
-    /** What the next start must keep as its {@link Restart#earlierDoubtMicros}. */
-    long doubtForNextStartMicros();
-
     /** What was lost, what may be missing and how to go on. Empty unless that has stopped trading. */
     String loss();
 

@@ -186,12 +186,6 @@ public final class HistoryIntegrity implements History {
     }
 
     @Override
-    public long doubtForNextStartMicros() {
-        // Starts with no trading and no waiver between them count as one.
-        return restart.closed() && restart.waived().isEmpty() ? restart.earlierDoubtMicros() : unnamedThroughMicros();
-    }
-
-    @Override
     public String loss() {
         return loss == null ? "" : loss.text();
     }
@@ -395,6 +389,15 @@ public final class HistoryIntegrity implements History {
         }
         ledger.alert(new Note(atMicros, by, "an operator has stated that nothing was restored for the last start"));
         return moveOn(restart.withNothingRestored());
+    }
+
+    /** A loss that has shown stays in doubt, whatever an operator says. */
+    public boolean noEarlierRestore(String by, long atMicros) {
+        if (!restart.nothingRestored() || restart.earlierDoubtMicros() <= lastLossMicros()) {
+            return false;
+        }
+        ledger.alert(new Note(atMicros, by, "an operator has stated that nothing was restored for any earlier start"));
+        return moveOn(restart.withEarlierDoubt(lastLossMicros()));
     }
 
     /** A venue that this shard's backup did not know of may hold its forgotten children all the same. */

@@ -179,4 +179,12 @@ public sealed interface HistoryCommand extends Command {
             return ledger.integrity().otherShardWaits();
         }
     }
+
+    /** An operator states that what a {@link Waive} said of the last start holds for the earlier ones too. */
+    record NoEarlierRestore(String by) implements HistoryCommand {
+        @Override
+        public boolean applyTo(Ledger ledger, long atMicros) {
+            return ledger.integrity().noEarlierRestore(by, atMicros);
+        }
+    }
 }

@@ -202,9 +202,6 @@ class OneShardAwayTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "each new leader starts the wait before a withdrawal afresh",
-            withExceptions = MultipleFailuresError.class)
     void aHandoverDoesNotPutOffTheWithdrawal() {
         restOnShard0AndCutThePower();
         routers.runFor(10_000);

@@ -8,6 +8,7 @@ import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Kill;
+import io.crossvenue.core.history.IntactStarts;
 import io.crossvenue.core.lead.ShardHealth;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.FixOrigin;
@@ -253,21 +254,34 @@ class VenueAwayAtStartTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"true, true", "false, true", "true, false", "false, false"})
-    void everyOrderEntersOnceAnOperatorSaysThatNothingWasRestored(boolean away, boolean afterAPlainWaiver) {
+    @CsvSource({
+        "true, true, LAST",
+        "false, true, LAST",
+        "true, false, LAST",
+        "false, false, LAST",
+        "true, true, ALL",
+        "false, true, ALL",
+        "true, false, ALL",
+        "false, false, ALL"
+    })
+    void everyOrderEntersOnceAnOperatorSaysThatNothingWasRestored(
+            boolean away, boolean afterAPlainWaiver, IntactStarts intact) {
         adapter.cannotList = !away;
         if (away) {
             routers.play(new VenueEvent.Cut(600.0));
         }
         start((disk, image) -> {});
-        routers.runFor(3_000);
-        start((disk, image) -> {});
+        if (intact == IntactStarts.ALL) {
+            routers.runFor(3_000);
+            start((disk, image) -> {});
+        }
         if (afterAPlainWaiver) {
             waive(false);
             assertThat(repeat()).isEqualTo(Refusal.Kind.FORGOTTEN);
         }
 
-        waive(true);
+        routers.ask(front -> front.waive("ops", "alder", intact, front.now()));
+        routers.runFor(3_000);
 
         for (Sender sender : Sender.values()) {
             assertThat(send(sender, sender.name()).changed()).as("%s", sender).isTrue();
@@ -287,6 +301,53 @@ class VenueAwayAtStartTest {
         assertThatThrownBy(() -> send(Sender.UNDATED, "forgotten"))
                 .hasMessageContaining("may repeat one")
                 .hasMessageNotContaining("--nothing-restored");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void norOneWhoseWaitThePowerCutEnded(boolean away) {
+        forgetATradeAtAlder();
+        adapter.cannotList = !away;
+        if (away) {
+            routers.play(new VenueEvent.Cut(600.0));
+        }
+        start(Storage::restore);
+        start((disk, image) -> {});
+
+        waive(true);
+
+        assertThat(repeat()).isEqualTo(Refusal.Kind.FORGOTTEN);
+        assertThat(tradeAnew().filled()).isEqualTo(7_00);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void sayingItOfEveryStartDoesNotCoverALossThatHasShown(boolean away) {
+        forgetATradeAtAlder();
+        rest(Routers.key("at birch"), Routers.RESTING.with(AT_BIRCH));
+        restoreAndGoOnWithoutAlder(away);
+        start((disk, image) -> {});
+
+        routers.ask(front -> front.waive("ops", "alder", IntactStarts.ALL, front.now()));
+        routers.runFor(3_000);
+
+        assertThat(repeat()).isEqualTo(Refusal.Kind.FORGOTTEN);
+    }
+
+    @Test
+    void aNewLeaderWithdrawsNothingWhileOnlyAVenueIsAwaited() {
+        rest(Routers.key("at birch"), Routers.RESTING.with(AT_BIRCH));
+        routers.play(new VenueEvent.Cut(600.0));
+        start((disk, image) -> {});
+        routers.runFor(30_000);
+
+        for (Routers.Node node : routers.nodes) {
+            node.host.kill();
+            node.start();
+            routers.runFor(5_000);
+        }
+
+        assertThat(routers.birch.stats().restingChildren()).isOne();
     }
 
     @Test
@@ -332,7 +393,8 @@ class VenueAwayAtStartTest {
     }
 
     private void waive(boolean nothingRestored) {
-        routers.ask(front -> front.waive("ops", "alder", nothingRestored, front.now()));
+        routers.ask(front ->
+                front.waive("ops", "alder", nothingRestored ? IntactStarts.LAST : IntactStarts.NONE, front.now()));
         routers.runFor(3_000);
     }
 

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.VenueTerms;
+import io.crossvenue.core.history.IntactStarts;
 import io.crossvenue.virtual.Storage;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -70,7 +71,7 @@ class VenueMissingFromFileTest {
                                 routers.ask(front -> front.health(shard)).uncheckedVenues())
                         .containsExactly("birch"));
 
-        routers.ask(front -> front.waive("ops", "birch", true, front.now()));
+        routers.ask(front -> front.waive("ops", "birch", IntactStarts.LAST, front.now()));
         routers.runFor(500);
         assertThat(routers.trade("new", 7).filled()).isEqualTo(7_00);
     }

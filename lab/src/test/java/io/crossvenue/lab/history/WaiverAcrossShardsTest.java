@@ -2,6 +2,7 @@ package io.crossvenue.lab.history;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crossvenue.core.history.IntactStarts;
 import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.venue.config.VenueEvent;
 import io.crossvenue.virtual.Storage;
@@ -42,7 +43,8 @@ class WaiverAcrossShardsTest {
     }
 
     private void waive(boolean nothingRestored) {
-        routers.ask(front -> front.waive("ops", "alder", nothingRestored, front.now()));
+        routers.ask(front ->
+                front.waive("ops", "alder", nothingRestored ? IntactStarts.LAST : IntactStarts.NONE, front.now()));
         routers.runFor(3_000);
     }
 }

@@ -10,6 +10,7 @@ import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.DeskStop;
 import io.crossvenue.core.desk.DeskVersion;
 import io.crossvenue.core.execution.ExecutionQuery;
+import io.crossvenue.core.history.IntactStarts;
 import io.crossvenue.core.history.LostFills;
 import io.crossvenue.core.ledger.FirstSentOrders;
 import io.crossvenue.core.order.Amendment;
@@ -84,7 +85,7 @@ public sealed interface Call {
     record Resume(String orderId) implements Call, Write {}
 
     /** Answered with {@link Notice.Saved}. */
-    record Waive(String venue, boolean nothingRestored, boolean anyShardWaits) implements Call, Write {}
+    record Waive(String venue, IntactStarts intact, boolean anyShardWaits) implements Call, Write {}
 
     /** Orders with numbers below the one given, highest first. Answered with {@link Notice.Many}. */
     record Newest(String owner, boolean openOnly, long beforeNumber, int limit) implements Call {}

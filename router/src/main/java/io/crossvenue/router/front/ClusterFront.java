@@ -15,6 +15,7 @@ import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.DeskVersion;
 import io.crossvenue.core.desk.Trader;
 import io.crossvenue.core.gateway.VenueFunds;
+import io.crossvenue.core.history.IntactStarts;
 import io.crossvenue.core.history.LostFills;
 import io.crossvenue.core.lead.ShardHealth;
 import io.crossvenue.core.ledger.FirstSentOrders;
@@ -281,15 +282,15 @@ public final class ClusterFront implements Front {
     }
 
     @Override
-    public CompletableFuture<?> waive(String by, String venue, boolean nothingRestored, Timing timing) {
+    public CompletableFuture<?> waive(String by, String venue, IntactStarts intact, Timing timing) {
         CompletableFuture<Boolean> anyWaits = Futures.all(
                         IntStream.range(0, shards.size()).mapToObj(this::health).toList())
                 .thenApply(all -> all.stream()
                         .anyMatch(health -> !health.uncheckedVenues().isEmpty()));
-        return (nothingRestored ? anyWaits : anyWaits.exceptionally(unheard -> false))
+        return (intact != IntactStarts.NONE ? anyWaits : anyWaits.exceptionally(unheard -> false))
                 .thenCompose(waits -> Futures.all(IntStream.range(0, shards.size())
                         .mapToObj(shard -> dispatch.call(
-                                shard, by, new Call.Waive(venue, nothingRestored, waits), timing, Notice.Saved.class))
+                                shard, by, new Call.Waive(venue, intact, waits), timing, Notice.Saved.class))
                         .toList()));
     }
 

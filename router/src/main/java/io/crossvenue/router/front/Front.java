@@ -10,6 +10,7 @@ import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.DeskVersion;
 import io.crossvenue.core.desk.Trader;
 import io.crossvenue.core.gateway.VenueFunds;
+import io.crossvenue.core.history.IntactStarts;
 import io.crossvenue.core.history.LostFills;
 import io.crossvenue.core.lead.ShardHealth;
 import io.crossvenue.core.ledger.FirstSentOrders;
@@ -267,12 +268,12 @@ public interface Front {
     /**
      * Lets every shard go on without the venue's list of children. It changes nothing where that was not awaited.
      *
-     * @param nothingRestored the operator's word that the last start lost no order. It may follow a plain waiver.
+     * @param intact the starts that, by the operator's word, lost no order. It may follow a plain waiver.
      */
-    CompletableFuture<?> waive(String by, String venue, boolean nothingRestored, Timing timing);
+    CompletableFuture<?> waive(String by, String venue, IntactStarts intact, Timing timing);
 
     default CompletableFuture<?> waive(String by, String venue, Timing timing) {
-        return waive(by, venue, false, timing);
+        return waive(by, venue, IntactStarts.NONE, timing);
     }
 
     CompletableFuture<ShardHealth> health(int shard);

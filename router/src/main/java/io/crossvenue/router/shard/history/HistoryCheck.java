@@ -57,7 +57,7 @@ public final class HistoryCheck {
                         venues(),
                         true,
                         false,
-                        term.leader.ahead().history().doubtForNextStartMicros()));
+                        term.leader.ahead().history().unnamedThroughMicros()));
             }
         }
         awaitLists();

@@ -119,11 +119,17 @@ public final class Reopening {
             waiting.forEach(each -> refuse(each.caller));
             waiting.clear();
         }
-        if (!withdrawn && term.nowNs() - closedAtNs >= WITHDRAW_AFTER_NS && !answered.containsAll(others)) {
+        if (!withdrawn && isTimeToWithdraw() && !answered.containsAll(others)) {
             withdrawChildren();
         }
         others.stream().filter(asked::add).forEach(this::ask);
         term.after(LOOK_NS, this::look);
+    }
+
+    /** The wait counts from the start in the log, but a new leader first gives the other shards time to answer it. */
+    private boolean isTimeToWithdraw() {
+        long sinceStartNs = (term.wallMicros() - history().restart().atMicros()) * 1_000;
+        return isOverdue() && Math.max(sinceStartNs, term.nowNs() - closedAtNs) >= WITHDRAW_AFTER_NS;
     }
 
     /** No key can be confirmed until every shard has had a leader, so no trader could cancel them. */

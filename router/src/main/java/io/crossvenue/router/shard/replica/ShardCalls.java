@@ -4,6 +4,7 @@ import io.crossvenue.core.Refusal;
 import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.gateway.VenueFunds;
 import io.crossvenue.core.history.History;
+import io.crossvenue.core.history.IntactStarts;
 import io.crossvenue.core.history.LostFills;
 import io.crossvenue.core.lead.HealthCheck;
 import io.crossvenue.core.lead.UnheardFills;
@@ -113,7 +114,8 @@ record ShardCalls(
     private void waive(Caller caller, Call.Waive waive) {
         context.lastWord(caller).checkAge();
         History history = term.leader.ahead().history();
-        if (waive.nothingRestored()
+        boolean nothingRestored = waive.intact() != IntactStarts.NONE;
+        if (nothingRestored
                 && history.loss().startsWith(History.LOST)
                 && history.lastLossMicros() >= history.restart().atMicros()) {
             throw new Refusal(
@@ -123,7 +125,10 @@ record ShardCalls(
         if (waive.anyShardWaits()) {
             term.leader.propose(new HistoryCommand.OtherShardWaits());
         }
-        term.leader.propose(new HistoryCommand.Waive(waive.venue(), caller.by(), waive.nothingRestored()));
+        term.leader.propose(new HistoryCommand.Waive(waive.venue(), caller.by(), nothingRestored));
+        if (waive.intact() == IntactStarts.ALL) {
+            term.leader.propose(new HistoryCommand.NoEarlierRestore(caller.by()));
+        }
         term.tellWhenCommitted(caller, new Notice.Saved(caller.id()));
     }
 }
