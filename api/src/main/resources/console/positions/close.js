@@ -21,12 +21,12 @@ export function askToClose(position, onSent, trader) {
   const sides = () => both.filter(({ size }) => size > 0);
   const [parts, fields] = [tag("p"), tag("div")];
   const warning = element("p.notice.warn", { role: "alert" });
-  let book = { bids: [], asks: [] };
+  let book = { bids: [], asks: [], listings: [] };
   let warned = false;
 
   function draw() {
     for (const side of both) {
-      side.follow(position.byVenue, book);
+      side.follow(position, book);
       side.draw();
       // A field that stays must not be moved, or it would lose the focus.
       if (!side.size) side.node.remove();
@@ -71,7 +71,7 @@ export function askToClose(position, onSent, trader) {
     verb: "Close position",
     action: async (_, onRepeat) => {
       const asked = sides();
-      const orders = asked.map(({ side, size, limit }) => ({ side, size, limit }));
+      const shown = asked.map(({ size, limit }) => ({ size, limit }));
       const mistyped = asked.find(({ limit }) => !limit);
       if (mistyped) throw new Retype(mistyped.input, LIMIT_RULE);
       const [allowed] = await Promise.all([limitsOf(trader), look(getPatiently)]).catch(({ message }) => {
@@ -86,6 +86,11 @@ export function askToClose(position, onSent, trader) {
         throw new Retype((asked.find((side) => side.warning) ?? asked[0]).input, "Not sent yet. Use the button to go ahead, or type another limit.");
       }
       warned = false;
+      // Of two sides, each goes only as far as the warning has allowed for.
+      const orders = asked.map(({ side, sizeMin, wouldClose }, at) => {
+        const { size, limit } = shown[at];
+        return { side, size: asked.length > 1 ? Math.min(size, wouldClose) : size, sizeMin, limit };
+      });
       const report = await sendCloses(contract, orders, { sizeMax: allowed("orderSize"), trader, onRepeat }).finally(onSent);
       await look(getPatiently).catch(() => {
         throw new Error(report);

@@ -69,7 +69,7 @@ class PositionCommandsTest {
 
         CLUSTER.setBook("birch", "C8", "0.48 5000", "0.53 10");
         terminal.await("book C8", "birch 0.53");
-        assertThat(terminal.refused("close C8 --trader hedged")).contains(" 720 on alder", "-790 on birch");
+        assertThat(terminal.refused("close C8 --trader hedged --no-wait")).contains(" 720 on alder", "-790 on birch");
 
         CLUSTER.setBook("birch", "C8", "0.48 5000", "0.52 5000");
         terminal.await("book C8", "birch 0.52");

@@ -149,7 +149,8 @@ public final class AuditFiles implements AuditTrail, AutoCloseable {
         }
     }
 
-    private void drop(AuditEntry entry) {
+    @Override
+    public void drop(AuditEntry entry) {
         gap.accumulateAndGet(new Gap(1, entry.atMicros(), entry.atMicros()), Gap::plus);
     }
 

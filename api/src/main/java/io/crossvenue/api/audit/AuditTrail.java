@@ -8,6 +8,9 @@ public interface AuditTrail {
 
     void add(AuditEntry entry);
 
+    /** States a gap in place of an entry. */
+    default void drop(AuditEntry entry) {}
+
     /** Opens a request's record, which a stop writes as it is. The result takes the entry that replaces it, once. */
     default Consumer<AuditEntry> open(AuditEntry unfinished) {
         return this::add;

@@ -67,6 +67,8 @@ final class RequestRecords {
             if (unchecked && waitingBytes + bytes <= WAITING_BYTES_MAX) {
                 waitingBytes += bytes;
                 awaitDesk(bytes, LOOKS_MAX);
+            } else if (unchecked) {
+                apiThread.audit().drop(entry);
             }
         }
 

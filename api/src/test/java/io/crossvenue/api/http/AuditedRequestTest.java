@@ -243,6 +243,19 @@ class AuditedRequestTest {
     }
 
     @Test
+    void uncheckedRequestsThatFindNoRoomToWaitAreCountedInAGap() throws IOException {
+        server.front.desk = Desk.EMPTY;
+
+        String trail = trailOf(() -> {
+            for (int sent = 0; sent < 98; sent++) {
+                server.call("POST", "/v1/orders?" + "a".repeat(3_800), ScriptedFront.ALICE, " ".repeat(8_000));
+            }
+        });
+
+        assertThat(trail).contains("\"gap\"");
+    }
+
+    @Test
     void theHistoryNamesAKeyThatASheetGave() {
         DeskChange sheet = new DeskChange.PutTraders(
                 List.of(new Trader("risk", Role.OPERATOR, List.of(Keys.hash(CHOSEN)), Limits.UNSET)));

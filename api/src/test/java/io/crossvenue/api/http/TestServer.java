@@ -88,6 +88,11 @@ final class TestServer implements LocalRouter, AutoCloseable {
             }
 
             @Override
+            public void drop(AuditEntry entry) {
+                trail.drop(entry);
+            }
+
+            @Override
             public Consumer<AuditEntry> open(AuditEntry unfinished) {
                 return trail.open(unfinished);
             }

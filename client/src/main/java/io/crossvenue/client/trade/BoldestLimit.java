@@ -1,8 +1,6 @@
 package io.crossvenue.client.trade;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.crossvenue.client.ApiClient;
-import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.Comparator;
 import java.util.Optional;
@@ -13,27 +11,24 @@ import java.util.stream.Stream;
 final class BoldestLimit {
     private static final BigDecimal DEFAULT_REACH = new BigDecimal("0.10");
 
-    private final ApiClient api;
-    private final String contract;
+    private final boolean buys;
     private final Set<String> heldOn;
 
     /** 0 if there is none. */
     private final BigDecimal distance;
 
-    BoldestLimit(ApiClient api, String contract, Set<String> heldOn, BigDecimal distance) {
+    BoldestLimit(boolean buys, Set<String> heldOn, BigDecimal distance) {
         this.heldOn = heldOn;
-        this.api = api;
-        this.contract = contract;
+        this.buys = buys;
         this.distance = distance;
     }
 
     /** As a price of YES. Empty if no venue where it is held has a price that can be traded. */
-    Optional<String> of(boolean buys) throws IOException, InterruptedException {
-        JsonNode book = api.get("/v1/books/" + ApiClient.escape(contract));
+    Optional<String> in(JsonNode book) {
         boolean limited = distance.signum() != 0;
         JsonNode market = book.path(buys ? "marketToBuy" : "marketToSell");
         BigDecimal reach = limited ? distance : DEFAULT_REACH;
-        return bestWhereHeld(book, buys)
+        return bestWhereHeld(book)
                 .map(best -> limited && market.isTextual() ? new BigDecimal(market.asText()) : best)
                 .map(price -> buys
                         ? price.add(reach).min(BigDecimal.ONE)
@@ -41,7 +36,7 @@ final class BoldestLimit {
                 .map(BigDecimal::toPlainString);
     }
 
-    private Optional<BigDecimal> bestWhereHeld(JsonNode book, boolean buys) {
+    private Optional<BigDecimal> bestWhereHeld(JsonNode book) {
         return others(book.path(buys ? "asks" : "bids")
                         .valueStream()
                         .filter(level -> heldOn.contains(level.path("venue").asText())))

@@ -2,17 +2,10 @@ package io.crossvenue.client.trade;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.crossvenue.client.ApiClient;
-import io.crossvenue.client.Refused;
 import io.crossvenue.core.Refusal;
-import io.crossvenue.core.RefusalCode;
-import io.crossvenue.core.money.Sizes;
-import io.crossvenue.core.order.Terms;
 import java.io.IOException;
 import java.math.BigDecimal;
-import java.math.RoundingMode;
 import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -25,9 +18,6 @@ import picocli.CommandLine.Parameters;
         name = "close",
         description = "Close a position on every venue where it is held. It exits with 1 if some is left.")
 public final class CloseCommand extends OrderCommands.Waiting {
-    /** How many prices it tries while the market moves away between its look at the book and its order. */
-    private static final int PRICES_MAX = 5;
-
     /** About how many orders close opposite parts. */
     private static final int TURNS = 10;
 
@@ -61,13 +51,16 @@ public final class CloseCommand extends OrderCommands.Waiting {
         if (parts.isEmpty()) {
             err().println("crossvenue: nothing is held in " + contract);
         }
+        // Opposite parts take turns, and each turn depends on what the last one filled.
+        noWait &= !areOpposite(parts);
         TradersLimits limits = new TradersLimits(api, trader);
-        unwind(new Leg(api, false, parts, limits), new Leg(api, true, parts, limits));
+        Orders orders = new Orders(api);
+        unwind(new CloseLeg(orders, false, parts, limits, limit), new CloseLeg(orders, true, parts, limits, limit));
         Map<String, BigDecimal> left = noWait ? Map.of() : parts(api);
         if (!left.isEmpty()) {
             err().println(left.entrySet().stream()
                     .map(part -> part.getValue().toPlainString() + " on " + part.getKey())
-                    .collect(Collectors.joining(", ", "crossvenue: still held: ", ". " + advice())));
+                    .collect(Collectors.joining(", ", "crossvenue: still held: ", ". " + advice(left))));
             failAfterwards();
         }
     }
@@ -76,17 +69,17 @@ public final class CloseCommand extends OrderCommands.Waiting {
      * The side that reduces the net position goes next, so opposite parts take turns. Either may fail at any time, so
      * neither goes far past flat. Once one has stopped, the other goes only as far as flat, unless the user has given a price.
      */
-    private void unwind(Leg sales, Leg purchases) throws IOException, InterruptedException {
-        long pastFlat = (Math.min(sales.left, purchases.left) + TURNS - 1) / TURNS;
+    private void unwind(CloseLeg sales, CloseLeg purchases) throws IOException, InterruptedException {
+        long pastFlat = (Math.min(sales.left(), purchases.left()) + TURNS - 1) / TURNS;
         while (sales.canGoOn() || purchases.canGoOn()) {
-            boolean sells = sales.canGoOn() && (sales.left >= purchases.left || !purchases.canGoOn());
-            Leg next = sells ? sales : purchases;
-            Leg other = sells ? purchases : sales;
+            boolean sells = sales.canGoOn() && (sales.left() >= purchases.left() || !purchases.canGoOn());
+            CloseLeg next = sells ? sales : purchases;
+            CloseLeg other = sells ? purchases : sales;
             long most = limit != null
-                    ? next.left
+                    ? next.left()
                     : Math.min(
-                            next.left,
-                            next.left - other.left + (other.canGoOn() ? Math.max(pastFlat, next.sizeMin) : 0));
+                            next.left(),
+                            next.left() - other.left() + (other.canGoOn() ? Math.max(pastFlat, next.sizeMin()) : 0));
             if (most <= 0) {
                 return;
             }
@@ -94,127 +87,57 @@ public final class CloseCommand extends OrderCommands.Waiting {
         }
     }
 
-    /**
-     * The parts on one side. All their orders have the first one's price, or together they could go further than the limit
-     * on distance allows.
-     */
-    private final class Leg {
+    private static boolean areOpposite(Map<String, BigDecimal> parts) {
+        return parts.values().stream().map(BigDecimal::signum).distinct().count() > 1;
+    }
+
+    private String advice(Map<String, BigDecimal> left) {
+        String withPrice = "see 'book %s', and give a price: close %<s LIMIT%s"
+                .formatted(contract, trader == null ? "" : " --trader " + trader);
+        return areOpposite(left)
+                ? "Run this again once both parts can trade. To close one part alone, " + withPrice
+                : "To close that, " + withPrice;
+    }
+
+    private final class Orders implements CloseLeg.Orders {
         private final ApiClient api;
-        private final boolean buys;
-        private final Set<String> venues;
-        private final BoldestLimit boldest;
-        private @Nullable String price = limit;
-        private final long sizeMin;
-        private long sizeMax;
-        private long left;
-        private boolean stopped;
 
-        Leg(ApiClient api, boolean buys, Map<String, BigDecimal> parts, TradersLimits limits)
-                throws IOException, InterruptedException {
+        Orders(ApiClient api) {
             this.api = api;
-            this.buys = buys;
-            venues = parts.entrySet().stream()
-                    .filter(part -> buys == (part.getValue().signum() < 0))
-                    .map(Map.Entry::getKey)
-                    .collect(Collectors.toSet());
-            left = whole(venues.stream().map(parts::get).map(BigDecimal::abs).reduce(BigDecimal.ZERO, BigDecimal::add));
-            long allowed = limits.get("orderSize").longValue();
-            sizeMax = Math.min(allowed == 0 ? left : allowed, Sizes.whole(Terms.SIZE_MAX));
-            sizeMin = left == 0
-                    ? 0
-                    : api.get("/v1/books/" + ApiClient.escape(contract))
-                            .path("listings")
-                            .valueStream()
-                            .mapToLong(listing -> whole(listing.path("minSize").decimalValue()))
-                            .max()
-                            .orElse(0);
-            boldest = new BoldestLimit(api, contract, venues, limits.get("distance"));
-            if (left > 0 && price == null && boldest.of(buys).isEmpty()) {
-                stopWithoutPrice();
-            }
         }
 
-        boolean canGoOn() {
-            return left > 0 && !stopped;
+        @Override
+        public JsonNode book() throws IOException, InterruptedException {
+            return api.get("/v1/books/" + ApiClient.escape(contract));
         }
 
-        /** Sends one order. If a position limit refuses it, the next is half as large. */
-        void trade(long most) throws IOException, InterruptedException {
-            long size = Math.min(left - most < sizeMin ? left : most, sizeMax);
-            JsonNode saved;
-            try {
-                saved = price == null ? submitAtMarket(api, buys, size, boldest) : submit(api, buys, size, price);
-            } catch (Refused refused) {
-                sizeMax = size / 2;
-                if (sizeMax > 0
-                        && (refused.is(RefusalCode.POSITION_LIMIT) || refused.is(RefusalCode.DESK_POSITION_LIMIT))) {
-                    return;
-                }
-                stop(String.valueOf(refused.getMessage()));
-                return;
-            }
-            if (saved == null) {
-                stopWithoutPrice();
-                return;
-            }
-            JsonNode order = follow(api, saved, OrderCommands::isFinal);
-            long filled = noWait ? size : whole(order.path("filled").decimalValue());
-            left -= filled;
-            stopped = filled < size;
-            price = order.path("limit").asText();
+        @Override
+        public JsonNode submit(boolean buys, long size, String price) throws IOException, InterruptedException {
+            JsonNode order = body().put("clientOrderId", OrderCommands.freshId())
+                    .put("contract", contract)
+                    .put("side", buys ? "buy" : "sell")
+                    .put("size", size)
+                    .put("limit", price)
+                    .put("timeInForce", "ioc")
+                    .put("reduceOnly", true)
+                    .put("enterBy", api.now().plus(OrderCommands.ENTER_WITHIN).toString());
+            String path =
+                    trader == null ? OrderCommands.ORDERS : "/v1/admin/traders/" + ApiClient.escape(trader) + "/orders";
+            return api.call("POST", path, order);
         }
 
-        private void stopWithoutPrice() {
-            stop("there is no price at which to " + (buys ? "buy" : "sell") + " on " + String.join(" or ", venues));
+        @Override
+        public BigDecimal filled(JsonNode saved) throws InterruptedException {
+            return follow(api, saved, OrderCommands::isFinal)
+                    .path(noWait ? "size" : "filled")
+                    .decimalValue();
         }
 
-        private void stop(String why) {
+        @Override
+        public void fail(String why) {
             err().println("crossvenue: " + why);
             failAfterwards();
-            stopped = true;
         }
-    }
-
-    private static long whole(BigDecimal size) {
-        return size.setScale(0, RoundingMode.CEILING).longValueExact();
-    }
-
-    /** Null if there is no price. */
-    private @Nullable JsonNode submitAtMarket(ApiClient api, boolean buys, long size, BoldestLimit boldest)
-            throws IOException, InterruptedException {
-        Optional<String> price = boldest.of(buys);
-        for (int tried = 1; price.isPresent(); tried++) {
-            try {
-                return submit(api, buys, size, price.get());
-            } catch (IllegalStateException refused) {
-                Optional<String> next = boldest.of(buys);
-                if (next.equals(price) || tried == PRICES_MAX) {
-                    throw refused;
-                }
-                price = next;
-            }
-        }
-        return null;
-    }
-
-    private String advice() {
-        return "To close that, see 'book %s', and give a price: close %<s LIMIT%s"
-                .formatted(contract, trader == null ? "" : " --trader " + trader);
-    }
-
-    private JsonNode submit(ApiClient api, boolean buys, long size, String price)
-            throws IOException, InterruptedException {
-        JsonNode order = body().put("clientOrderId", OrderCommands.freshId())
-                .put("contract", contract)
-                .put("side", buys ? "buy" : "sell")
-                .put("size", size)
-                .put("limit", price)
-                .put("timeInForce", "ioc")
-                .put("reduceOnly", true)
-                .put("enterBy", api.now().plus(OrderCommands.ENTER_WITHIN).toString());
-        String path =
-                trader == null ? OrderCommands.ORDERS : "/v1/admin/traders/" + ApiClient.escape(trader) + "/orders";
-        return api.call("POST", path, order);
     }
 
     /** What is held on each venue that has any. */

@@ -83,6 +83,27 @@ class ClosePositionTest extends ConsoleFixture {
                 .containsExactly(150);
     }
 
+    @Test
+    void aHedgeClosesInTurnsSoASideThatFailsLeavesATenthOfItOpen() throws Exception {
+        CLUSTER.setBook("birch", "C4", "", "0.50 5000");
+        open(4, "C4", "0.40 5000", "", "alder 800", "birch -800");
+        String bid = terminal.json("buy C4 800 0.10 --tif gtc --reduce-only --as T4")
+                .path("orderId")
+                .asText();
+        browser.sees("dialog", "open orders to buy 800");
+
+        browser.type("dialog [name=sell]", "0.35");
+        browser.type("dialog [name=buy]", "0.60", Keys.ENTER);
+        browser.sees("dialog", "Closed 80 of 1,600", "to sell 720 YES");
+
+        terminal.ok("cancel " + bid + " --as T4");
+        browser.click("dialog button[type=submit]");
+        browser.seesNo("dialog");
+        assertThat(savedOrders(4))
+                .filteredOn(order -> order.path("filled").asInt() > 0)
+                .allMatch(order -> order.path("size").asInt() <= 160);
+    }
+
     private void open(int trader, String contract, String bids, String asks, String... parts) throws Exception {
         CLUSTER.setBook("alder", contract, bids, asks);
         terminal.await("book " + contract, "alder");
