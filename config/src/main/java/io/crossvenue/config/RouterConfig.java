@@ -194,13 +194,9 @@ public final class RouterConfig {
 
     public RouterSettings settings(int id) {
         Membership membership = membership(id);
-        Tls own = credentials().router(id, true);
         List<RouterSettings.VenueEndpoint> venues = new ArrayList<>();
         venues().forEach((name, venue) -> {
-            Path authority = venue.authority() == null ? own.authority() : resolve(venue.authority());
-            Tls tls = venue.secured(file.tls())
-                    ? readable(new Tls(authority, own.certificate(), own.key(), false))
-                    : null;
+            Tls tls = venue.secured(file.tls()) ? readable(venueTls(id, venue)) : null;
             venues.add(endpoint(
                     name, venue, tls, venue.passwordFile() == null ? null : password(resolve(venue.passwordFile()))));
         });
@@ -239,6 +235,17 @@ public final class RouterConfig {
 
     ClusterFile file() {
         return file;
+    }
+
+    /** A cluster that was made without TLS has no certificates, and a public venue asks for none. */
+    private Tls venueTls(int id, VenueEntry venue) {
+        Tls own = credentials().router(id, false);
+        if (venue.authority() == null) {
+            return own;
+        }
+        return Files.exists(own.authority())
+                ? new Tls(resolve(venue.authority()), own.certificate(), own.key(), false)
+                : new Tls(resolve(venue.authority()), null, null, false);
     }
 
     private @Nullable Tls peerTls(int id) {
@@ -292,7 +299,7 @@ public final class RouterConfig {
 
     private static Tls readable(Tls tls) {
         for (Path needed : Arrays.asList(tls.authority(), tls.certificate(), tls.key())) {
-            if (!Files.isReadable(needed)) {
+            if (needed != null && !Files.isReadable(needed)) {
                 throw new IllegalArgumentException("TLS needs " + needed
                         + ", which is missing or unreadable; copy this router's credentials from where init made them");
             }

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A venue in the file. Its finality and fee have no defaults, because a wrong guess at either breaks a promise.
  *
- * @param tls by default, on unless both addresses are loopback
+ * @param tls by default, on if it has an authority, and otherwise as the cluster's
  * @param authority the certificate that signed the venue's; by default the cluster's own
  * @param jar where the adapter is, unless it is built in
  * @param sessions how many order sessions the desk's account may have at once, if the venue limits that
@@ -108,9 +108,8 @@ public record VenueEntry(
         if (tls != null) {
             return tls;
         }
-        return everywhere != null
-                ? everywhere
-                : authority != null || !addresses().allMatch(Values::loopback);
+        return authority != null
+                || Objects.requireNonNullElse(everywhere, !addresses().allMatch(Values::loopback));
     }
 
     Stream<Address> addresses() {

@@ -12,6 +12,7 @@ import io.crossvenue.core.money.FeeRates;
 import io.crossvenue.core.money.FeeSchedule;
 import io.crossvenue.core.money.Rounding;
 import io.crossvenue.platform.Address;
+import io.crossvenue.platform.Tls;
 import io.crossvenue.platform.real.RealHost;
 import io.crossvenue.replication.Options;
 import io.crossvenue.router.RouterSettings;
@@ -169,6 +170,29 @@ class RouterConfigTest {
                         .settings(0)
                         .peerTls())
                 .isEqualTo(config.credentials().router(0, true));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+    void aVenueWithAnAuthorityGetsTlsThoughTheRoutersHaveNone(boolean turnedOff, boolean addedLater)
+            throws IOException {
+        Path authority = Files.createFile(folder.resolve("public.pem"));
+        String before = LOCAL + (turnedOff ? "tls: false\n" : "");
+        String after = before.replace("finality: deadline", "finality: deadline\n    authority: public.pem");
+        ClusterInit.inPlace(read(addedLater ? before : after));
+
+        RouterSettings settings = read(after).settings(0);
+
+        assertThat(settings.peerTls()).isNull();
+        assertThat(settings.venues().get(0).tls())
+                .returns(authority, Tls::authority)
+                .matches(tls -> (tls.certificate() == null) == addedLater);
+        assertThat(read(after.replace("public.pem", "public.pem\n    tls: false"))
+                        .settings(0)
+                        .venues()
+                        .get(0)
+                        .tls())
+                .isNull();
     }
 
     @Test

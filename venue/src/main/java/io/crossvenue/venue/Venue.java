@@ -140,7 +140,9 @@ public final class Venue {
     }
 
     public void play(VenueEvent event) {
-        if (event instanceof VenueEvent.Jump jump) {
+        if (event instanceof VenueEvent.Halt halt && halt.exchange() != null && !(gateway instanceof KalshiPort)) {
+            throw new IllegalArgumentException("only a venue with protocol: kalshi has exchange shards");
+        } else if (event instanceof VenueEvent.Jump jump) {
             market.jump(jump);
         } else if (event instanceof VenueEvent.Close close) {
             closeContract(contract(close.contract()));

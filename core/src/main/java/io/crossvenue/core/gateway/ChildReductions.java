@@ -78,7 +78,7 @@ public final class ChildReductions {
         } else {
             poller.health.sent();
             session.reduce(watch.venueOrder, size);
-            time.after(PATIENCE_NS + 2 * poller.timing.usualRoundTripNs(), () -> giveUp(watch, size));
+            time.after(PATIENCE_NS + 2 * poller.timing.cautiousRoundTripNs(), () -> giveUp(watch, size));
         }
     }
 }

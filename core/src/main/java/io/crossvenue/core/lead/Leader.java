@@ -29,7 +29,6 @@ import io.crossvenue.core.ledger.LedgerRules;
 import io.crossvenue.core.ledger.PositionCommand;
 import io.crossvenue.core.ledger.RiskCheck;
 import io.crossvenue.core.ledger.ShardCommand;
-import io.crossvenue.core.market.Book;
 import io.crossvenue.core.market.Market;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Arrival;
@@ -39,6 +38,7 @@ import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.plan.BookCopy;
 import io.crossvenue.core.plan.ListingState;
 import io.crossvenue.core.plan.MergedBook;
 import io.crossvenue.core.plan.OwnSizes;
@@ -366,13 +366,11 @@ public final class Leader {
         return liquidity.restingSizes.of(contract, wallMicros, committed);
     }
 
-    /** See {@link Liquidity#isMarket}. A standby knows it too. */
-    public boolean isMarket(Book book) {
-        return liquidity.isMarket(book);
-    }
-
-    public MergedBook.Market market(String contract) {
-        return DistanceCheck.market(liquidity, proposals.ledger(), contract, ownSizes(contract, time.wallMicros()));
+    /** The contract's books as they are now. A standby has them too. */
+    public BookCopy copyBooks(String contract, long wallMicros) {
+        OwnSizes own = ownSizes(contract, wallMicros);
+        MergedBook.Market market = DistanceCheck.market(liquidity, proposals.ledger(), contract, own);
+        return new BookCopy(liquidity.books(contract), liquidity::isMarket, own, market, committed.desk(), wallMicros);
     }
 
     /** See {@link MarkPrice}. A standby knows it too. */

@@ -20,7 +20,6 @@ import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
-import io.crossvenue.core.plan.BookCopy;
 import io.crossvenue.core.plan.MergedBook;
 import io.crossvenue.core.plan.TakingLimits;
 import java.util.List;
@@ -85,13 +84,8 @@ class DistanceCheckTest {
             }
         }
 
-        MergedBook.Market stated = new BookCopy(
-                        List.of(),
-                        book -> true,
-                        shard.leader.ownSizes("C", 0),
-                        shard.leader.market("C"),
-                        shard.ledger.desk(),
-                        0)
+        MergedBook.Market stated = shard.leader
+                .copyBooks("C", 0)
                 .merged(outcome, 1, new TakingLimits())
                 .market();
         int boldest = side == Side.BUY ? stated.toBuy() + 500 : stated.toSell() - 500;
@@ -116,7 +110,11 @@ class DistanceCheckTest {
 
         shard.amend(bid, new Amendment("lower", 0, 4_200));
 
-        assertThat(shard.standby.market("C")).isEqualTo(new MergedBook.Market(6_000, 3_000));
+        assertThat(shard.standby
+                        .copyBooks("C", 0)
+                        .merged(Outcome.YES, 1, new TakingLimits())
+                        .market())
+                .isEqualTo(new MergedBook.Market(6_000, 3_000));
     }
 
     @Test

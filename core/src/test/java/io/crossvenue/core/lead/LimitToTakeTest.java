@@ -15,7 +15,6 @@ import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
-import io.crossvenue.core.plan.BookCopy;
 import io.crossvenue.core.plan.MergedBook;
 import io.crossvenue.core.plan.TakingLimits;
 import io.crossvenue.core.position.Valuation;
@@ -130,13 +129,6 @@ class LimitToTakeTest {
 
     private static MergedBook book(TestShard shard, Outcome outcome, TakingLimits limits) {
         long now = shard.time.wallMicros();
-        return new BookCopy(
-                        shard.market.books("C"),
-                        shard.leader::isMarket,
-                        shard.leader.ownSizes("C", now),
-                        shard.leader.market("C"),
-                        shard.ledger.desk(),
-                        now)
-                .merged(outcome, MergedBook.WHOLE, limits);
+        return shard.leader.copyBooks("C", now).merged(outcome, MergedBook.WHOLE, limits);
     }
 }

@@ -89,6 +89,22 @@ class ListingTermsTest {
     }
 
     @Test
+    void aTakersRefusedSizeHidesItsVenueForSecondsAndForLongerIfItIsRefusedAgain() {
+        shard.a.asks(5_000, 10_000);
+        for (int refusals = 1; refusals <= 3; refusals++) {
+            shard.submit(on("A", terms(BUY, 500, 5_000, IOC)));
+            assertThat(shard.a.orders).hasSize(refusals);
+            tell(shard.a, shard.a.child(), REJECTED, "invalid");
+
+            shard.waitMillis((1_500 << refusals) - 500);
+            shard.submit(on("A", terms(BUY, 100, 5_000, IOC)));
+            shard.waitMillis(1_000);
+            assertThat(shard.a.orders).hasSize(refusals);
+        }
+        assertThat(shard.ledger.alerts()).hasSize(1);
+    }
+
+    @Test
     void aRefusedPriceFallsBackToWholeCents() {
         setOnA(new ListingTerms(10, 0, null));
         shard.submit(on("A", terms(BUY, 100, 5_050, GTC)));

@@ -32,7 +32,6 @@ import io.crossvenue.core.order.PassedOver;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
-import io.crossvenue.core.plan.BookCopy;
 import io.crossvenue.core.plan.MergedBook;
 import io.crossvenue.core.plan.Quote;
 import io.crossvenue.core.plan.TakingLimits;
@@ -607,13 +606,7 @@ class OwnOrdersTest {
     private List<Long> othersOnTheBestOffer() {
         long now = shard.time.wallMicros();
         return Stream.of(shard.leader, shard.standby)
-                .map(each -> new BookCopy(
-                                shard.market.books("C"),
-                                each::isMarket,
-                                each.ownSizes("C", now),
-                                each.market("C"),
-                                shard.ledger.desk(),
-                                now)
+                .map(each -> each.copyBooks("C", now)
                         .merged(Outcome.YES, MergedBook.WHOLE, new TakingLimits())
                         .asks()
                         .get(0))

@@ -77,6 +77,23 @@ class ReducingTest {
     }
 
     @Test
+    void aFarVenuesFirstReductionGetsTheTimeThatItsOnlyReplyTook() {
+        TestShard far = new TestShard(Finality.ORDERED);
+        far.a.guarantees = Guarantees.ALL.withReduce(true);
+        far.newLeader();
+        far.b.drop();
+        long resting = far.submit(TestOrders.terms(Side.BUY, 100, 5_200, TimeInForce.GTC));
+        far.waitMillis(300);
+        far.a.reports(ChildState.WORKING, 0);
+
+        far.amend(resting, new Amendment("r1", 40_00, 0));
+        far.waitMillis(300);
+
+        assertThat(far.a.reductions).containsExactly(40_00L);
+        assertThat(far.a.cancels).isEmpty();
+    }
+
+    @Test
     void twoReductionsMayBeUnderWayAndAnOldConfirmationAddsNothingBack() {
         shard.amend(order, new Amendment("r1", 60_00, 0));
         shard.amend(order, new Amendment("r2", 40_00, 0));

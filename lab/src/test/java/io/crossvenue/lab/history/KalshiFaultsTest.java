@@ -2,6 +2,7 @@ package io.crossvenue.lab.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossvenue.adapter.OrderSession;
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.order.Child;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -80,6 +82,21 @@ class KalshiFaultsTest {
         IntStream.range(0, 50).forEach(i -> routers.cancel("o" + i));
         routers.runFor(70_000);
         assertThat(groups()).isEqualTo(ofOneSession);
+    }
+
+    /** This name has the same hash as the routers', and so the same limit on its groups. */
+    @Test
+    void anotherClusterDeletesNoGroupThatOurChildrenRestIn() {
+        routers.rest("resting");
+        Consumer<Consumer<OrderSession>> other = KalshiSessions.open(routers, "D3OSSVENUE", 0);
+        routers.runFor(2_000);
+        other.accept(session -> session.list("first", 0, ""));
+
+        routers.runFor(90_000);
+
+        assertThat(routers.order("resting").children())
+                .extracting(Child::reason)
+                .containsExactly("");
     }
 
     @Test
@@ -188,12 +205,9 @@ class KalshiFaultsTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
     void aPauseOfOneExchangeShardStopsOnlyItsMarkets(int paused) {
-        String flags = "\"trading_active\":%s,\"intra_exchange_transfers_active\":%s,\"exchange_index";
-        String ofPaused = paused == 0 ? "(?=_statuses|\":0)" : "(?=\":1)";
-        reconnectThrough(
-                answer -> answer.replaceAll(flags.formatted(true, false) + ofPaused, flags.formatted(false, true)));
         routers.offerAt("0.40");
-        routers.runFor(100);
+        routers.play(new VenueEvent.Halt(null, paused));
+        routers.runFor(3_000);
 
         MergedBook book = routers.ask(front -> front.book("C0", Outcome.YES));
 
@@ -202,6 +216,11 @@ class KalshiFaultsTest {
                 .returns(Book.State.OPEN, ListingState::state)
                 .returns(paused == 0, ListingState::halted);
         assertThat(book.asks().isEmpty()).isEqualTo(paused == 0);
+        assertThat(routers.trade("meanwhile", 10).filled()).isEqualTo(paused == 0 ? 0 : 10_00);
+
+        routers.play(new VenueEvent.Undo());
+        routers.runFor(2_000);
+        assertThat(routers.trade("afterwards", 10).filled()).isEqualTo(10_00);
     }
 
     @Test

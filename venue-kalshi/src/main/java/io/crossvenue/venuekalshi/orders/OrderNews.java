@@ -31,7 +31,11 @@ final class OrderNews {
     /** Null unless the order is this session's, and in a state that is known here. */
     @Nullable
     KalshiOrder read(JsonNode json) {
-        return children.isOurs(json) ? KalshiOrder.of(json) : null;
+        if (children.isOurs(json)) {
+            return KalshiOrder.of(json);
+        }
+        groups.spent.usedByAnother(json.path("order_group_id").asText(""));
+        return null;
     }
 
     /** Runs the task once all has been read that could explain why these orders were cancelled. Usually that is at once. */

@@ -53,6 +53,13 @@ final class SpentGroups {
         restingByGroup.computeIfAbsent(groupId, first -> new HashSet<>()).add(childId);
     }
 
+    /** Two sessions' names can give the same mark. A group that has had another's order is not ours to delete. */
+    void usedByAnother(String groupId) {
+        if (byId.containsKey(groupId)) {
+            rests(groupId, "");
+        }
+    }
+
     void ended(String groupId, String childId) {
         Set<String> resting = restingByGroup.get(groupId);
         if (resting != null && resting.remove(childId) && resting.isEmpty()) {

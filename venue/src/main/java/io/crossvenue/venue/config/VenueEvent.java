@@ -115,10 +115,19 @@ public sealed interface VenueEvent {
         }
     }
 
-    /** Rejects orders and cancels, and stops all trading. */
-    record Halt(@Nullable Double forSec) implements Lasting {
+    /**
+     * Rejects orders and cancels, and stops all trading.
+     *
+     * @param exchange on Kalshi's protocol, the only exchange shard that is paused
+     */
+    record Halt(@Nullable Double forSec, @Nullable Integer exchange) implements Lasting {
         public Halt {
             lasting(forSec);
+            Checks.within("exchange", exchange, 0, ExchangeShards.COUNT - 1);
+        }
+
+        public Halt(@Nullable Double forSec) {
+            this(forSec, null);
         }
     }
 

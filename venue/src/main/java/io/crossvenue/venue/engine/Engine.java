@@ -169,8 +169,8 @@ public final class Engine {
 
     public EngineReport cancel(Request.Cancel cancel) {
         VenueChild child = open.get(cancel.id());
-        if (context.inForce().halted() || child == null) {
-            return refuse(cancel, context.inForce().halted() ? Reason.HALTED : Reason.UNKNOWN_ORDER);
+        if (halted(child) || child == null) {
+            return refuse(cancel, halted(child) ? Reason.HALTED : Reason.UNKNOWN_ORDER);
         }
         recorder.cancel(cancel.id(), Reason.NONE, false);
         return withdraw(child, Reason.REQUESTED);
@@ -211,8 +211,8 @@ public final class Engine {
     }
 
     private Reason objection(Request.Reduce reduce, @Nullable VenueChild child) {
-        if (context.inForce().halted() || child == null) {
-            return context.inForce().halted() ? Reason.HALTED : Reason.UNKNOWN_ORDER;
+        if (halted(child) || child == null) {
+            return halted(child) ? Reason.HALTED : Reason.UNKNOWN_ORDER;
         }
         boolean valid = context.settings().reduces()
                 && reduce.size() > child.history().filled()
@@ -231,15 +231,20 @@ public final class Engine {
 
     /** Cancels the oldest such child as if the desk had asked, although no session did. A halted venue cancels nothing. */
     public void cancelByHand(Predicate<VenueChild> which) {
-        if (!context.inForce().halted()) {
-            open.values().stream().filter(which).findFirst().ifPresent(child -> {
-                recorder.cancelByHand(child);
-                if (cancelledByHand.size() < CANCELLED_BY_HAND_KEPT) {
-                    cancelledByHand.add(child);
-                }
-                unasked.accept(child, withdraw(child, Reason.REQUESTED));
-            });
-        }
+        open.values().stream()
+                .filter(which.and(child -> !halted(child)))
+                .findFirst()
+                .ifPresent(child -> {
+                    recorder.cancelByHand(child);
+                    if (cancelledByHand.size() < CANCELLED_BY_HAND_KEPT) {
+                        cancelledByHand.add(child);
+                    }
+                    unasked.accept(child, withdraw(child, Reason.REQUESTED));
+                });
+    }
+
+    private boolean halted(@Nullable VenueChild child) {
+        return child == null ? context.inForce().halted() : context.inForce().halted(child.contract());
     }
 
     @Nullable
@@ -291,7 +296,7 @@ public final class Engine {
             case UNLISTED -> Reason.INVALID;
             case CLOSED -> Reason.CLOSED;
             case OPEN ->
-                context.inForce().halted()
+                halted(child)
                         ? Reason.HALTED
                         : order.postOnly()
                                         && books.side(child.contract(), !order.buy())

@@ -9,6 +9,7 @@ public final class MessageLimits {
     private final Context context;
     private final Bucket messages = new Bucket();
     private final Bucket queries = new Bucket();
+    private final Bucket balances = new Bucket();
 
     public MessageLimits(Context context) {
         this.context = context;
@@ -35,6 +36,11 @@ public final class MessageLimits {
     public boolean admitRead() {
         Double own = context.settings().queriesPerSec();
         return spend(queries, own == null ? context.settings().messagesPerSec() : own, 1);
+    }
+
+    /** Kalshi's lower tiers answer one a second, whatever else is read. */
+    public boolean admitReadOfBalance() {
+        return spend(balances, 1.0, 1);
     }
 
     private boolean spend(Bucket bucket, @Nullable Double perSec, double cost) {

@@ -3,6 +3,7 @@ package io.crossvenue.venue.kalshi;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.crossvenue.venue.config.ExchangeShards;
 import io.crossvenue.venue.engine.Engine;
 import io.crossvenue.venue.record.Recorder;
 import io.crossvenue.venue.runtime.Context;
@@ -45,7 +46,7 @@ final class GroupCalls {
 
     void create(RestCall call) {
         int exchange = call.body.path("exchange_index").asInt();
-        if (exchange < 0 || exchange >= OrderJsonWriter.EXCHANGES || exchangeById.size() == GROUPS_MAX) {
+        if (exchange < 0 || exchange >= ExchangeShards.COUNT || exchangeById.size() == GROUPS_MAX) {
             throw new ApiError(400, "invalid_parameters", "no such exchange_index, or too many groups");
         }
         String id = AccountOrders.Ids.GROUP.of(context.clock().seal());

@@ -220,6 +220,9 @@ public final class KalshiPort implements OrderPort {
 
     /** A venue that takes any order shows a billion dollars. */
     private JsonNode balance() {
+        if (!limits.admitReadOfBalance()) {
+            throw ApiError.tooManyRequests();
+        }
         Account.Balance balance = account.balance();
         long micros = balance == null ? 1_000_000_000_000_000L : balance.freeMicros();
         return KalshiJson.object()

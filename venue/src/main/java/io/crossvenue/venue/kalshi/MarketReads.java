@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.crossvenue.venue.book.BookSide;
 import io.crossvenue.venue.book.Books;
+import io.crossvenue.venue.config.ExchangeShards;
 import io.crossvenue.venue.config.Fee;
 import io.crossvenue.venue.feed.Feed;
 import io.crossvenue.venue.runtime.Context;
@@ -36,17 +37,20 @@ final class MarketReads {
     }
 
     JsonNode status() {
-        boolean active = !context.inForce().halted();
-        ObjectNode json = KalshiJson.object()
+        ObjectNode json = status(0);
+        for (int exchange = 0; exchange < ExchangeShards.COUNT; exchange++) {
+            json.withArray("exchange_index_statuses")
+                    .add(status(exchange).put("exchange_index", exchange).put("description", ""));
+        }
+        return json;
+    }
+
+    private ObjectNode status(int exchange) {
+        boolean active = !context.inForce().exchangePaused(exchange);
+        return KalshiJson.object()
                 .put("exchange_active", active)
                 .put("trading_active", active)
                 .put("intra_exchange_transfers_active", false);
-        ObjectNode each = json.deepCopy();
-        for (int exchange = 0; exchange < OrderJsonWriter.EXCHANGES; exchange++) {
-            json.withArray("exchange_index_statuses")
-                    .add(each.deepCopy().put("exchange_index", exchange).put("description", ""));
-        }
-        return json;
     }
 
     JsonNode markets(RestCall call) {
@@ -102,7 +106,7 @@ final class MarketReads {
                                 ? "determined"
                                 : feed.books().trading(contract) == Trading.OPEN ? "active" : "closed")
                 .put("result", payout == null ? "" : result(payout))
-                .put("exchange_index", OrderJsonWriter.exchangeOf(contract))
+                .put("exchange_index", ExchangeShards.of(contract))
                 .put("notional_value_dollars", "1.0000")
                 .put("settlement_timer_seconds", 0)
                 .put("settlement_bounds_type", "default")

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.crossvenue.venue.book.Books;
 import io.crossvenue.venue.child.ChildHistory;
 import io.crossvenue.venue.child.VenueFill;
+import io.crossvenue.venue.config.ExchangeShards;
 import io.crossvenue.venue.config.VenueConfig;
 import io.crossvenue.venue.kalshi.AccountOrders.Ids;
 import io.crossvenue.venue.kalshi.AccountOrders.Placed;
@@ -15,14 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Orders and fills as Kalshi writes them, for reads and for the stream. */
 final class OrderJsonWriter {
-    /** Markets alternate between this many exchange shards. */
-    static final int EXCHANGES = 2;
-
     private OrderJsonWriter() {}
-
-    static int exchangeOf(int contract) {
-        return Math.floorMod(contract, EXCHANGES);
-    }
 
     /** Null if the order did not exist at that time. A rejected one never does. */
     static @Nullable String status(Placed order, long asOfMicros) {
@@ -137,7 +131,7 @@ final class OrderJsonWriter {
     private static ObjectNode sided(Placed order) {
         return KalshiJson.object()
                 .put("order_id", order.orderId())
-                .put("exchange_index", exchangeOf(order.child().contract()))
+                .put("exchange_index", ExchangeShards.of(order.child().contract()))
                 .put("outcome_side", outcome(order))
                 .put("book_side", order.child().order().buy() ? "bid" : "ask");
     }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.crossvenue.venue.book.Books;
 import io.crossvenue.venue.child.VenueChild;
+import io.crossvenue.venue.config.ExchangeShards;
 import io.crossvenue.venue.config.Fault;
 import io.crossvenue.venue.engine.Engine;
 import io.crossvenue.venue.engine.EngineReport;
@@ -97,7 +98,7 @@ final class OrderWrites {
     }
 
     private static boolean reaches(long exchange, int contract) {
-        return exchange == -1 || exchange == OrderJsonWriter.exchangeOf(contract);
+        return exchange == -1 || exchange == ExchangeShards.of(contract);
     }
 
     private static ObjectNode receipt(Placed order, EngineReport last) {
@@ -183,7 +184,7 @@ final class OrderWrites {
         public Reason objection() {
             long expiry = order.child().order().expireMicros();
             ofGroup = port.groups.objection(
-                    order.group(), OrderJsonWriter.exchangeOf(order.child().contract()));
+                    order.group(), ExchangeShards.of(order.child().contract()));
             return ofGroup != null
                     ? Reason.REFUSED
                     : expiry != 0 && expiry <= context.clock().now() ? Reason.TOO_LATE : Reason.NONE;

@@ -6,7 +6,9 @@ import io.crossvenue.venue.book.Matcher;
 import io.crossvenue.venue.config.OtherOrders;
 import io.crossvenue.venue.runtime.Context;
 import io.crossvenue.venuefix.feed.Trading;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -41,22 +43,23 @@ public final class GivenBooks {
         makers.leave(contract);
         orders.bids().forEach(order -> add(contract, true, order));
         orders.asks().forEach(order -> add(contract, false, order));
-        if (context.inForce().halted()) {
+        if (context.inForce().halted(contract)) {
             givenDuringHalt.put(contract, orders);
         }
     }
 
     public void resumeUnlessHalted() {
-        if (!context.inForce().halted()) {
-            givenDuringHalt.keySet().removeIf(contract -> books.trading(contract) != Trading.OPEN);
-            givenDuringHalt.forEach(this::set);
-            givenDuringHalt.clear();
+        givenDuringHalt.keySet().removeIf(contract -> books.trading(contract) != Trading.OPEN);
+        for (int contract : List.copyOf(givenDuringHalt.keySet())) {
+            if (!context.inForce().halted(contract)) {
+                set(contract, Objects.requireNonNull(givenDuringHalt.remove(contract)));
+            }
         }
     }
 
     private void add(int contract, boolean bid, OtherOrders.Order order) {
         int price = order.tenThousandths();
-        if (!context.inForce().halted() || !books.side(contract, !bid).reachedBy(price)) {
+        if (!context.inForce().halted(contract) || !books.side(contract, !bid).reachedBy(price)) {
             books.side(contract, bid).add(price, null, matcher.take(contract, bid, price, order.hundredths()));
         }
     }

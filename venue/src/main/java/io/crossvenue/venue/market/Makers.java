@@ -122,8 +122,14 @@ public final class Makers implements Matcher.OtherFirms {
         due.add(new Due(context.loop().nowNs() + delayNs, task));
     }
 
-    /** A quote that crosses a resting child trades with it first. */
+    /** A quote that crosses a resting child trades with it first. On an exchange shard that is paused while others trade, it is put off. */
     private void post(QuoteLadder ladder, int price, long size) {
+        if (context.inForce().halted(ladder.contract)
+                && !context.inForce().halted()
+                && books.side(ladder.contract, !ladder.bid).reachedBy(price)) {
+            lost(ladder.contract, ladder.bid, price, size);
+            return;
+        }
         long left = matcher.get().take(ladder.contract, ladder.bid, price, size);
         books.side(ladder.contract, ladder.bid).setOthers(price, left);
         lost(ladder.contract, ladder.bid, price, size - left);

@@ -121,7 +121,7 @@ public final class MarketDriver {
             boolean buy = rivals.nextBoolean();
             int reach = makers.shape.takerReach(rivals);
             long size = makers.shape.takerSize(rivals);
-            if (makers.quotes(contract)) {
+            if (makers.quotes(contract) && !context.inForce().halted(contract)) {
                 matcher.take(contract, buy, fair.price(contract) + (buy ? reach : -reach), size);
             }
         }

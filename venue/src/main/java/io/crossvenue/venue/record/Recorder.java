@@ -96,7 +96,9 @@ public final class Recorder {
             }
             json.writeBooleanField(
                     "away",
-                    inForce.halted() || inForce.has(VenueEvent.Cut.class) || inForce.has(VenueEvent.Stall.class));
+                    inForce.has(VenueEvent.Halt.class)
+                            || inForce.has(VenueEvent.Cut.class)
+                            || inForce.has(VenueEvent.Stall.class));
             json.writeBooleanField("feedFrozen", inForce.has(VenueEvent.FeedFreeze.class));
         });
     }

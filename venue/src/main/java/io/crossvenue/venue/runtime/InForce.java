@@ -1,11 +1,13 @@
 package io.crossvenue.venue.runtime;
 
+import io.crossvenue.venue.config.ExchangeShards;
 import io.crossvenue.venue.config.Faults;
 import io.crossvenue.venue.config.SettingsChange;
 import io.crossvenue.venue.config.VenueConfig;
 import io.crossvenue.venue.config.VenueEvent;
 import io.crossvenue.venue.config.VenueSettings;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 
@@ -14,13 +16,13 @@ public final class InForce {
     private static final int EVENTS_MAX = 1000;
 
     private final List<VenueEvent> events = new ArrayList<>();
+    private final BitSet pausedExchanges = new BitSet();
     private final double baseUpdatesPerSec;
     private VenueSettings baseSettings;
     private Faults baseFaults;
     private VenueSettings settings;
     private Faults faults;
     private double updatesPerSec;
-    private boolean halted;
 
     InForce(VenueConfig config) {
         baseUpdatesPerSec = config.market().updatesPerSec();
@@ -45,7 +47,15 @@ public final class InForce {
     }
 
     public boolean halted() {
-        return halted;
+        return pausedExchanges.cardinality() == ExchangeShards.COUNT;
+    }
+
+    public boolean halted(int contract) {
+        return exchangePaused(ExchangeShards.of(contract));
+    }
+
+    public boolean exchangePaused(int exchange) {
+        return pausedExchanges.get(exchange);
     }
 
     public boolean has(Class<? extends VenueEvent> kind) {
@@ -93,12 +103,16 @@ public final class InForce {
     private void recompute() {
         settings = baseSettings;
         faults = baseFaults;
-        halted = has(VenueEvent.Halt.class);
+        pausedExchanges.clear();
         for (VenueEvent event : events) {
             if (event instanceof VenueEvent.SetSettings change) {
                 settings = settings.with(change.set());
             } else if (event instanceof VenueEvent.SetFaults change) {
                 faults = faults.with(change.set());
+            } else if (event instanceof VenueEvent.Halt halt && halt.exchange() != null) {
+                pausedExchanges.set(halt.exchange());
+            } else if (event instanceof VenueEvent.Halt) {
+                pausedExchanges.set(0, ExchangeShards.COUNT);
             }
         }
     }

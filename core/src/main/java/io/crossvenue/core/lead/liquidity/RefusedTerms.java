@@ -18,8 +18,15 @@ final class RefusedTerms {
     private static final int CENT = Dollars.ONE / 100;
     private static final long MEMORY_NS = 600_000 * Time.MILLIS;
 
+    /** A taker's least size passes prices over, so it binds only briefly. Each repeat of the reject doubles that. */
+    private static final long FIRST_TAKING_MEMORY_NS = 3_000 * Time.MILLIS;
+
     private final Time time;
     private final Map<Book, Lesson> lessons = new HashMap<>();
+
+    private final Map<Book, LeastTaker> leastTakers = new HashMap<>();
+
+    private record LeastTaker(ListingRules stated, long size, long atNs, long forNs) {}
 
     private record Lesson(ListingRules stated, ListingRules learned, long atNs) {}
 
@@ -29,6 +36,20 @@ final class RefusedTerms {
 
     /** The rules to obey, given those that the desk and the venue state. */
     ListingRules applyTo(Book book, ListingRules stated) {
+        ListingRules rules = lasting(book, stated);
+        LeastTaker least = leastTakers.isEmpty() ? null : leastTakers.get(book);
+        if (least == null) {
+            return rules;
+        }
+        long lapsedNs = time.nowNs() - least.atNs - least.forNs;
+        if (lapsedNs > MEMORY_NS || !least.stated.equals(stated)) {
+            leastTakers.remove(book);
+            return rules;
+        }
+        return lapsedNs > 0 ? rules : rules.withSizesAtLeast(0, least.size);
+    }
+
+    private ListingRules lasting(Book book, ListingRules stated) {
         Lesson lesson = lessons.isEmpty() ? null : lessons.get(book);
         if (lesson == null) {
             return stated;
@@ -49,16 +70,16 @@ final class RefusedTerms {
         }
         boolean offCent = refused.price() % CENT != 0 && !book.hasPublishedTick();
         long least = refused.size() + rules.sizeStep();
+        if (!offCent && !refused.resting()) {
+            LeastTaker last = leastTakers.get(book);
+            long forNs = last == null ? FIRST_TAKING_MEMORY_NS : Math.min(MEMORY_NS, 2 * last.forNs);
+            leastTakers.put(book, new LeastTaker(stated, least, time.nowNs(), forNs));
+            return last != null && least <= last.size ? "" : "no immediate child under " + Sizes.text(least);
+        }
+        ListingRules before = lasting(book, stated);
         lessons.put(
                 book,
-                new Lesson(
-                        stated,
-                        offCent
-                                ? rules.withTick(CENT)
-                                : rules.withSizesAtLeast(refused.resting() ? least : 0, refused.resting() ? 0 : least),
-                        time.nowNs()));
-        return offCent
-                ? "only prices in whole cents"
-                : "no " + (refused.resting() ? "resting" : "immediate") + " child under " + Sizes.text(least);
+                new Lesson(stated, offCent ? before.withTick(CENT) : before.withSizesAtLeast(least, 0), time.nowNs()));
+        return offCent ? "only prices in whole cents" : "no resting child under " + Sizes.text(least);
     }
 }

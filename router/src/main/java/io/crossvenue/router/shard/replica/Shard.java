@@ -345,14 +345,7 @@ public final class Shard implements StateMachine {
         if (!clock.known()) {
             throw new Refusal(Refusal.Kind.UNAVAILABLE, "this router has yet to hear most of the shard's clocks");
         }
-        long now = clock.micros();
-        return new BookCopy(
-                market.books(contract),
-                termStart.latest().leader::isMarket,
-                termStart.latest().leader.ownSizes(contract, now),
-                termStart.latest().leader.market(contract),
-                ledger.desk(),
-                now);
+        return termStart.latest().leader.copyBooks(contract, clock.micros());
     }
 
     /**

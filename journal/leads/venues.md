@@ -1,0 +1,31 @@
+# Leads about venues and prices
+
+"Ran" means a test on simulated time. Nothing here was run against Kalshi.
+
+| Lead | Outcome |
+|---|---|
+| Plain text to a venue under `tls: false` | Ran. [Fixed](../bugs/venue-with-an-authority-in-plain-text.md). |
+| Kalshi's cancels when it reactivates a market | Ran. [Fixed](../bugs/kalshi-reactivation-ends-orders.md), unless the router missed the whole pause. |
+| A paused market counts as unlisted | Read. Already fixed by `PAUSED`. |
+| A payout of six decimals breaks the feed | Ran `KalshiMarketTest`. Already fixed. |
+| One malformed market, or error 27, stops the feed | Ran. [Fixed](../bugs/kalshi-one-market-stops-the-feed.md). |
+| Two logon names with one hash delete each other's groups | Ran. [Fixed](../bugs/kalshi-groups-of-another-cluster.md). |
+| Halts go unnoticed while the status answers 429 or 503 | Ran. [Fixed](../bugs/kalshi-halt-with-no-status.md) for a halt's end. Only a reject can show its start. |
+| `CancelCauses` trusts a cached read | Ran. [Fixed](../bugs/kalshi-close-during-a-failover.md) for the 5 s that Kalshi states. |
+| `AccountLists.fills` skips unknown orders beyond eight | Read. No fault: such an order is another shard's, or a child that is being asked about already, or one that the list after the logon covers. |
+| A changed Kalshi fee breaks a limit | Ran. [Fixed](../bugs/kalshi-streamed-fee-ignored.md) for an event's fee. A series' scheduled changes are not read, so the configured fee must be the highest, as the manual says. |
+| One real fill cost $0.0001 over Kalshi's rule | Worked out again, and not fixed. It is 71.94 contracts of a combination at 0.013, which with its fee comes to exactly $1. Our guess is a purchase by dollar amount, which the adapter never makes. |
+| Any other malformed field closes a session, with no quarantine | Read. No fault in the books: the child's size stays reserved, and it is asked about at the next logon. A venue that repeats the mistake was not tried. |
+| A late fill at the routers' first stall | [No fix exists](../limits-with-no-fix.md). |
+| `RefusedTerms` keeps a size for ten minutes | Ran. [Fixed](../bugs/one-reject-hides-a-market.md) for takers. |
+| A far venue's first reductions become cancels | Ran. [Fixed](../bugs/far-venues-first-reductions.md). |
+| `Stop.revokes` omits `CONTRACT_CLOSED` | Read. [Already fixed](../bugs/child-sent-after-the-contract-ended.md). |
+| `Routing.send` retries a refused intent without end | Read. Already fixed: the order is stopped, with the ledger's reason. |
+| Swapped `feed` addresses | Read. They [raise an alert](../bugs/u22-swapped-feeds.md). The book is still wrong until an operator mends the file. |
+| A fraction is fitted only to whole venues | Not tried. [A fix](../bugs/u13-mixed-steps-fill-less.md) has since covered mixed steps. |
+| `would-take` rejects take an order off a venue | Read. True, for 1 to 3.5 s after three in a row. No fault: that is what bounds its children while a feed is stale. |
+| `workForMs: 0` is routed again after a reject for cash over carried size | Read. Kept. [Both other choices were tried](../bugs/carried-size-needs-cash.md): one sold at 0.75 beside a bid of 0.85, and the other filled nothing. The order still waits for no size. |
+| `payForSpeed` paid for the slower venue for 10 s after one slow trip | Read, not run. It is likely: a venue that is given up gets no child, so its one slow trip stands until it is 10 s old. |
+| Retiring the router that pulled; the timer of `CancelsByHand`; a recurring throw | Not tried. |
+| Unpaced small children; reductions that starve children; turns at sessions through a failover; children that a whole-second venue ends early | Not tried. |
+| Seen once each: 300 paid 0.58 under `cancel-new`; bites of 0.69; two orders just worse than their quotes | Not tried. |
