@@ -12,3 +12,5 @@
 
 **Test.** `FrozenRouterTest` runs the manual's settings and loop past two sockets, one frozen and one that drops every attempt, to a real router. It replaces a test of the settings alone, which no setting could pass.
 In one run with a real router stopped by a signal, the engine had logged on elsewhere after 3.5 s, and kept its order under a lease of 10 s.
+
+**A fault of the fix.** A model-run tester of the clients found that the loop's wait grew without end. With shard 0 down, a live engine lost its lease after 75 s. The wait now stops at 5 s, so a router that takes longer over every Logon is never reached. `FrozenRouterTest` has the case.

@@ -16,3 +16,5 @@
 **Cost.** The venues' cash now also polls health, and a close's preview polls the position.
 
 **Test.** `TrueWordsTest`, `NewLeaderTest` and `HeldChangeTest`, in Chromium. A browser seldom meets the demotion's race, so `RevokedKeyTest.aDemotionDuringACallIsNotCalledARevocation` forces it.
+
+**Another way in.** A model-run tester of the clients opened the page while a shard was down, and Cancel all said that there were 0 open orders. It now gives no count while the list is stale. `ShardDownTest` has the case.

@@ -11,3 +11,5 @@
 **Cost.** Such a request has two lines: an `http-unchecked` one at once, and the whole one later. A second tester showed that a crash otherwise lost it, and that the first fix kept the terms of callers with no valid key.
 
 **Test.** `AuditedRequestTest`.
+
+**Past the room for waiting.** A model-run tester of the operator's tools found that unchecked requests past 1 MiB got no whole line, and no gap. A gap now counts them. The room cannot be shared out by sender, since the router cannot yet tell who sent them. `AuditedRequestTest` has the case.

@@ -21,7 +21,7 @@ export function showConnection(streamLive) {
   const live = streamLive && routers.reach === "serving";
   const starting = liveAt === 0 && routers.reach === "serving";
   const [label, cause] = TROUBLE[routers.reach];
-  const since = liveAt ? `Your list of orders is stale since ${time(liveAt)}. Open orders may still be filling.` : "";
+  const since = `Your list of orders ${liveAt ? `is stale since ${time(liveAt)}` : "may lack some"}. Open orders may still be filling.`;
   if (live) liveAt = Date.now();
   byId("connection").className = `state ${live ? "good" : "warn"}`;
   say(byId("connection"), live ? `Live on router ${routers.status.id}` : starting ? "Connecting" : label);

@@ -6,7 +6,7 @@ import { counted } from "../ui/format.js";
 /** The dialog opens with the focus on Back, so a stray Enter cancels nothing. @param {import("./orders.js").Orders} orders */
 export function startCancelAll(orders) {
   const open = tag("span");
-  const recount = () => say(open, counted(orders.openCount, "open order"));
+  const recount = () => say(open, byId("blotter").classList.contains("stale") ? "an unknown number of open orders" : counted(orders.openCount, "open order"));
   orders.addEventListener("change", () => open.isConnected && recount());
   byId("cancel-all").addEventListener("click", () => {
     recount();

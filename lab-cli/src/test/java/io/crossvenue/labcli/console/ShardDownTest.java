@@ -165,6 +165,17 @@ class ShardDownTest extends ConsoleFixture {
     }
 
     @Test
+    void aPageThatOpensWithAShardDownClaimsNoCountOfOpenOrders() {
+        kill(1);
+        browser.signIn(url(SPECTATOR), CLUSTER.key(0));
+        browser.sees("#stale-banner", "may still be filling");
+
+        browser.click("#cancel-all");
+
+        browser.sees("dialog", "an unknown number of open orders");
+    }
+
+    @Test
     void aStreamThatHasHadOnlyHeartbeatsMissesNoOrderWhenItReconnects() {
         kill(1);
         browser.signIn(url(SPECTATOR), CLUSTER.key(0));

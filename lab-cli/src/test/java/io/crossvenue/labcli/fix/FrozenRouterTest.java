@@ -2,6 +2,7 @@ package io.crossvenue.labcli.fix;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossvenue.labcli.TestCluster;
 import java.io.ByteArrayInputStream;
@@ -38,6 +39,9 @@ class FrozenRouterTest {
 
     private final List<AutoCloseable> sockets = new ArrayList<>();
 
+    private final List<Long> waits = new ArrayList<>();
+    private boolean skipsWaits;
+
     @AfterEach
     void close() throws Exception {
         for (AutoCloseable socket : sockets) {
@@ -47,10 +51,7 @@ class FrozenRouterTest {
 
     @Test
     void anEnginePassesOverAFrozenRouterAndADeadMachine(@TempDir Path store) throws Exception {
-        SessionSettings settings = new SessionSettings(new ByteArrayInputStream(inManual("ini")
-                .replace("THE-TRADERS-KEY", cluster.key(0))
-                .replace("fix-store", store.toString())
-                .getBytes(UTF_8)));
+        SessionSettings settings = settings(store);
         List<InetSocketAddress> routers = List.of(
                 frozen(50),
                 dead(),
@@ -75,13 +76,40 @@ class FrozenRouterTest {
     }
 
     @Test
+    void howeverOftenItIsRefusedItTriesAgainWithinHalfOfTheManualsLease(@TempDir Path store) throws Exception {
+        skipsWaits = true;
+        List<InetSocketAddress> routers = List.of(frozen(50));
+
+        assertThatThrownBy(() -> keepLoggedOn(new ApplicationAdapter(), settings(store), routers))
+                .isInstanceOf(InterruptedException.class);
+
+        assertThat(waits).hasSize(6).allMatch(millis -> millis <= 5_000);
+    }
+
+    private SessionSettings settings(Path store) throws Exception {
+        return new SessionSettings(new ByteArrayInputStream(inManual("ini")
+                .replace("THE-TRADERS-KEY", cluster.key(0))
+                .replace("fix-store", store.toString())
+                .getBytes(UTF_8)));
+    }
+
+    private void sleep(long millis) throws InterruptedException {
+        waits.add(millis);
+        if (!skipsWaits) {
+            Thread.sleep(millis);
+        } else if (waits.size() == 6) {
+            throw new InterruptedException();
+        }
+    }
+
+    @Test
     void theLoopIsTheManuals() throws IOException {
         assertThat(Files.readString(
                         Path.of("src/test/java", getClass().getName().replace('.', '/') + ".java")))
                 .containsIgnoringWhitespaces(inManual("java"));
     }
 
-    private static Void keepLoggedOn(Application app, SessionSettings settings, List<InetSocketAddress> routers)
+    private Void keepLoggedOn(Application app, SessionSettings settings, List<InetSocketAddress> routers)
             throws Exception {
         SessionID session = settings.sectionIterator().next();
         settings.setLong(session, "ReconnectInterval", 100_000_000); // Only this loop dials again.
@@ -90,7 +118,7 @@ class FrozenRouterTest {
             try (Socket probe = new Socket()) {
                 probe.connect(router, 1_000);
             } catch (IOException away) {
-                Thread.sleep(200);
+                sleep(200);
                 continue;
             }
             settings.setString(session, "SocketConnectHost", router.getHostString());
@@ -99,10 +127,10 @@ class FrozenRouterTest {
                     new SocketInitiator(app, new FileStoreFactory(settings), settings, new DefaultMessageFactory());
             engine.start();
             try {
-                Thread.sleep(2_500L * (1 + misses++ / routers.size())); // Longer in each round, in case all are slow.
+                sleep(misses++ < routers.size() ? 2_500 : 5_000); // Longer if all are slow, but within a lease.
                 while (engine.isLoggedOn()) {
                     misses = 0;
-                    Thread.sleep(100);
+                    sleep(100);
                 }
             } finally {
                 engine.stop(true);
