@@ -50,8 +50,9 @@ class ShakyDesk:
     def latest(self, order: SavedOrder) -> SavedOrder:
         return replace(self.orders[order.id])
 
-    async def order(self, order_id: str) -> SavedOrder:
-        return replace(self.orders[order_id])
+    async def current(self, order: SavedOrder) -> SavedOrder:
+        await self.dawdle()
+        return self.latest(order)
 
     async def finished(self, order: SavedOrder) -> SavedOrder:
         await asyncio.sleep(0)

@@ -75,13 +75,11 @@ class Client:
             await self._routers.find(self._patience)
             await self.get("/v1/me")
             # An order that ended before the stream had a place could go unheard.
-            stream = self.order_stream(await first_cursor(self._routers, self._patience))
+            self._stream = self.order_stream(await first_cursor(self._routers, self._patience))
         except BaseException:
             await self._routers.close()
             raise
-        self._tasks = list(
-            map(asyncio.create_task, (self._routers.watch(), self._follow(stream), self._settle_doubts()))
-        )
+        self._tasks = list(map(asyncio.create_task, (self._routers.watch(), self._follow(), self._settle_doubts())))
         return self
 
     async def __aexit__(self, *exception: object) -> None:
@@ -162,9 +160,19 @@ class Client:
         """The newest state of this order that the client has heard of. It waits for no router."""
         return self._newest.merge(order, from_router=False)
 
+    async def current(self, order: Order) -> Order:
+        """As `latest`, but it asks a router while the client's own stream is broken or behind."""
+        order = self.latest(order)
+        return order if order.final or self._stream.live else await self.order(order.id)
+
     async def finished(self, order: Order) -> Order:
-        """Waits until the order is final."""
-        return await self._newest.finished(order)
+        """Waits until the order is final. It raises `OutcomeUnknown` if the client may no longer read it."""
+        try:
+            return await self._newest.finished(order)
+        except Refused as error:
+            if error.status == 404:
+                raise
+            raise OutcomeUnknown(error.status, error.code, error.detail) from error
 
     async def orders(self, **filters: str) -> AsyncIterator[Order]:
         """Every page of `GET /v1/orders`, with the API's own filters, such as `open="true"`."""
@@ -242,14 +250,14 @@ class Client:
                 else:
                     self._newest.doubts.put_nowait(order_id)
 
-    async def _follow(self, stream: OrderStream) -> None:
+    async def _follow(self) -> None:
         while True:
             try:
-                async for _ in stream:
+                async for _ in self._stream:
                     pass
             except StreamGap as gap:
                 logging.getLogger("crossvenue").warning("%s; checking your open orders", gap)
             except Refused as error:
-                logging.getLogger("crossvenue").warning("cannot follow your orders: %s", error)
-                self._newest.fail_waiters(error)
+                logging.getLogger("crossvenue").warning("%s; asking about your open orders", error)
+                self._newest.ask_about_open()
                 await asyncio.sleep(1)

@@ -68,11 +68,11 @@ class StandingOrder:
 
     async def _amend(self, size: Size, limit: Decimal) -> bool:
         """Returns whether an open order now has these terms."""
-        order = self.order
-        if not order or order.final or order.status == "cancelling":
-            return False
-        terms = order.raw.get("amending", order.raw)
         try:
+            order = self._order and await self._client.current(self._order)
+            if not order or order.final or order.status == "cancelling":
+                return False
+            terms = order.raw.get("amending", order.raw)
             if (terms["size"], Decimal(terms["limit"])) != (order.filled + size, limit):
                 self._order = await self._client.amend(order.id, size=order.filled + size, limit=limit)
         except Refused:

@@ -75,6 +75,11 @@ class OrderStream:
         self._told = ToldVersions()
         self._raised_gaps: set[int] = set()
 
+    @property
+    def live(self) -> bool:
+        """Whether it has caught up since it last had to connect."""
+        return not self._told.catching_up
+
     async def __aiter__(self) -> AsyncGenerator[Order, None]:
         def query() -> dict[str, str]:
             self._told.catching_up = True
@@ -85,9 +90,10 @@ class OrderStream:
                 if "orderId" in message:
                     received = Order.read(message)
                     order = self._newest.merge(received)
-                    if self._told.is_news(order):
-                        yield order
+                    news = self._told.is_news(order)
                     self._told.note(order, received)
+                    if news:
+                        yield order
                 elif "gap" in message and message["shard"] not in self._raised_gaps:
                     self._raised_gaps.add(message["shard"])
                     self._newest.doubt_open()

@@ -80,9 +80,11 @@ class NewestOrders:
         if end := self._ends.pop(order_id, None):
             end.set_exception(error)
 
-    def fail_waiters(self, error: Exception) -> None:
-        while self._ends:
-            self._ends.popitem()[1].set_exception(error)
+    def ask_about_open(self) -> None:
+        """For want of a stream. It adds nothing while earlier questions wait."""
+        if self.doubts.empty():
+            for order_id in self._open:
+                self.doubts.put_nowait(order_id)
 
     def _finish(self, order: Order) -> None:
         self._open.pop(order.id, None)

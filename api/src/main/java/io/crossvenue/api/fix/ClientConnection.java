@@ -164,7 +164,8 @@ final class ClientConnection implements SessionApplication {
 
     private long startTrading(Trader known, Logon logon, Front.OpenedSession opened, long nextExpected) {
         Checkpoints resumed = new Checkpoints(tasks, connections.saver, opened.was(), id, logon, nextExpected);
-        trading = new TradingSession(tasks, front, known, resumed, logon, id, opened.epoch(), connections, lease);
+        trading = new TradingSession(
+                tasks, front, known, resumed, logon, id, opened.epoch(), connections, lease, this::keyValid);
         checkpoints = resumed;
         resumed.saveFirst();
         LOG.debug("{} logged on over FIX", trader);
@@ -234,15 +235,26 @@ final class ClientConnection implements SessionApplication {
     }
 
     void checkKey() {
-        Trader holder = front.desk().traderWithKeyHash(keyHash);
-        if (!trader.isEmpty()
-                && session.active()
-                && (holder == null || !holder.name().equals(trader))) {
+        if (trader.isEmpty() || !session.active()) {
+            return;
+        }
+        if (keyHolder() == null) {
             host.count(FixEvent.KEY_REVOKED);
             session.end("the key has been revoked");
-        } else if (holder != null && session.active() && auditor != (holder.role() == Role.AUDITOR)) {
+        } else if (!keyValid()) {
             session.end("the key's role has changed; log on again");
         }
+    }
+
+    private boolean keyValid() {
+        Trader holder = keyHolder();
+        return holder != null && auditor == (holder.role() == Role.AUDITOR);
+    }
+
+    /** Null once the key is no longer this trader's. */
+    private @Nullable Trader keyHolder() {
+        Trader holder = front.desk().traderWithKeyHash(keyHash);
+        return holder != null && holder.name().equals(trader) ? holder : null;
     }
 
     @Override

@@ -8,6 +8,7 @@ import io.crossvenue.platform.Loop;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /** Carries out the cancels that one API thread's sessions had received, and not answered, when they ended. */
 final class LeftCancels {
@@ -48,15 +49,17 @@ final class LeftCancels {
         String cancelId = cancel.request().origin().id();
         TraderOnShard line =
                 new TraderOnShard(finder.trader().name(), cancel.request().shard());
+        BooleanSupplier keyValid = cancel.request().sessionContext().keyValid();
         finder.findOrRuleOut(subject)
                 .thenCompose(cancel.request()::unlessLeftBehind)
-                .thenCompose(order -> cancel.request().meantAnother(order)
+                .thenCompose(order -> cancel.request().meantAnother(order) || !keyValid.getAsBoolean()
                         ? CompletableFuture.completedFuture(null)
                         : finder.front().cancel(finder.trader(), new OrderRef.ById(order.id()), cancelId))
                 .whenComplete((unused, failure) -> {
                     Refusal refusal = failure == null ? null : ClusterRequests.refusalIn(failure);
                     // Only a search that found nothing is superseded, and the later Logon keeps this one's orders out.
                     if (refusal != null
+                            && keyValid.getAsBoolean()
                             && ClusterRequests.passing(refusal)
                             && refusal.code() != RefusalCode.SUPERSEDED) {
                         repeats.later(line, ClusterRequests.RETRY_NS, () -> attempt(finder, cancel, subject));

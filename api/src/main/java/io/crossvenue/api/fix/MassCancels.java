@@ -120,7 +120,11 @@ final class MassCancels {
     private void attempt(Pending cancel) {
         Timing timing = Timing.NONE.in(cancel.session.finder().epoch().first());
         cancel.date
-                .thenCompose(date -> front.cancelAll(cancel.orders, cancel.name, cancel.behind, timing.dated(date)))
+                .thenCompose(date -> cancel.session.keyValid().getAsBoolean()
+                        ? front.cancelAll(cancel.orders, cancel.name, cancel.behind, timing.dated(date))
+                                .thenApply(saved -> true)
+                        : CompletableFuture.<Boolean>failedFuture(
+                                new Refusal(Refusal.Kind.NOT_ALLOWED, "the key has been revoked")))
                 .whenComplete((saved, failure) -> {
                     Refusal refusal = failure == null ? null : ClusterRequests.refusalIn(failure);
                     if (refusal != null && ClusterRequests.passing(refusal) && refusal.code() != RefusalCode.HELD_UP) {

@@ -15,6 +15,7 @@ import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.platform.Host;
 import io.crossvenue.router.front.Front;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -22,6 +23,7 @@ import java.util.function.Consumer;
  *
  * @param trader never an operator: over FIX, everyone sees only their own orders
  * @param lease of every order that the session enters; empty for none
+ * @param keyValid whether the Logon's key is still the trader's. Cancels outlive their session, but not its key.
  */
 record SessionContext(
         Trader trader,
@@ -37,7 +39,8 @@ record SessionContext(
         ReplayRefusals replayRefusals,
         OrderFinder finder,
         RequestDates dates,
-        String lease) {
+        String lease,
+        BooleanSupplier keyValid) {
     /** Whether the trader may have been told that this order or replacement is dead. */
     boolean mayHaveRefused(Origin message, OrderKey itsName) {
         return checkpoints.mayHaveRefused(message.sequence()) || replayRefusals.forbids(message, itsName);

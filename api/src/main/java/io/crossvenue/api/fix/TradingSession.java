@@ -21,6 +21,7 @@ import io.crossvenue.router.front.Cursor;
 import io.crossvenue.router.front.Front;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -73,7 +74,8 @@ final class TradingSession implements Front.StreamListener {
             long connection,
             SessionEpoch epoch,
             FixConnections connections,
-            @Nullable SessionLease lease) {
+            @Nullable SessionLease lease,
+            BooleanSupplier keyValid) {
         this.lease = lease;
         leftCancels = connections.leftCancels;
         budget = connections.budget;
@@ -114,7 +116,8 @@ final class TradingSession implements Front.StreamListener {
                         connections.apiThread.readClock().line(),
                         tasks.session().traderClock(),
                         tasks.session().clockProbe()),
-                logon.lease() == null ? "" : senderCompId);
+                logon.lease() == null ? "" : senderCompId,
+                keyValid);
         requests = new SessionRequests(tasks, sessionContext);
         subscription = front.stream(dropCopy ? "" : trader.name(), from, this);
     }

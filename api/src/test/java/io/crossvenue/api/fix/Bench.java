@@ -1,6 +1,7 @@
 package io.crossvenue.api.fix;
 
 import io.crossvenue.api.ApiThread;
+import io.crossvenue.api.audit.AuditTrail;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.platform.Address;
 import io.crossvenue.platform.Host;
@@ -23,6 +24,7 @@ final class Bench {
     final LedgerFront cluster;
     final Front front;
     final FixAcceptor acceptor;
+    AuditTrail trail = AuditTrail.NONE;
 
     private final VirtualHost traders = world.machine("traders").start();
     private final Loop tradersLoop = traders.newLoop("traders");
@@ -42,8 +44,12 @@ final class Bench {
         Loop loop = router.newLoop("api");
         cluster = new LedgerFront(loop);
         front = around.apply(cluster);
-        acceptor =
-                FixAcceptor.start(router, List.of(new ApiThread(loop, front, router.newRandom())), ADDRESS, null, 100);
+        acceptor = FixAcceptor.start(
+                router,
+                List.of(new ApiThread(loop, front, router.newRandom()).with(entry -> trail.add(entry))),
+                ADDRESS,
+                null,
+                100);
     }
 
     RawTrader connect(String name) {

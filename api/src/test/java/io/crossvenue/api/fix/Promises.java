@@ -5,8 +5,10 @@ import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderKey;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** What each answer has promised one engine, and whether the ledger has kept it. */
 final class Promises {
@@ -31,6 +33,9 @@ final class Promises {
         final String order;
 
         final String fields;
+        /** Of the connections that it was sent on; empty for one that had none. */
+        final Set<String> leases = new HashSet<>();
+
         String engine;
         long sentMicros;
         int firstPlace;

@@ -37,6 +37,7 @@ final class RandomEngine {
     private String cursor = "";
     private boolean reading;
     private boolean loggedOn;
+    private boolean leased;
     private boolean resendsOnLogon;
 
     private record Stored(Request request, String time, String fields) {}
@@ -186,6 +187,7 @@ final class RandomEngine {
             }
         }
         promises.sent(request);
+        request.leases.add(leased ? compId : "");
         store.put(line.nextOut, new Stored(request, line.time(line.clockOffsetSec), flags + request.fields));
         line.queue(request.type, flags + request.fields);
     }
@@ -220,7 +222,8 @@ final class RandomEngine {
         reading = true;
         loggedOn = false;
         if (trader != null) {
-            extra += random.nextInt(3) == 0 ? "20101=90000|" : "";
+            leased = random.nextInt(3) == 0;
+            extra += leased ? "20101=90000|" : "";
         }
         line.queue("A", "98=0|108=30|" + extra + "553=alice|554=alice-key-for-tests");
     }
@@ -286,6 +289,7 @@ final class RandomEngine {
         store.tailMap(from, true).forEach((number, stored) -> {
             fillGapTo(number);
             stored.request().copied = true;
+            stored.request().leases.add(leased ? compId : "");
             // A first time that is the later one would end the session.
             String now = line.time(line.clockOffsetSec);
             String first = stored.time().compareTo(now) < 0 ? stored.time() : now;

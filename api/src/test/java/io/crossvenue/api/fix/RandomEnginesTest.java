@@ -2,8 +2,6 @@ package io.crossvenue.api.fix;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crossvenue.core.cancel.Lease;
-import io.crossvenue.core.ledger.CancelCommand;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -76,7 +74,7 @@ class RandomEnginesTest {
             if (random.nextInt(30) == 0) {
                 bench.router.pauseFor(Duration.ofMillis(random.nextInt(1_500)));
             } else if (random.nextInt(50) == 0) {
-                cluster.of("SNOW").apply(new CancelCommand.LapseLease(new Lease.Id("alice", "main")));
+                trader.lapse("main");
             }
             pauseALittle(bench, random);
         }

@@ -1,6 +1,8 @@
 package io.crossvenue.api.fix;
 
 import io.crossvenue.api.fix.Promises.Request;
+import io.crossvenue.core.cancel.Lease;
+import io.crossvenue.core.ledger.CancelCommand;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Stop;
 import java.util.ArrayList;
@@ -8,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /** What answers promise across all of a trader's engines and shards, as long as the engines' clocks run steadily. */
 final class TradersPromises {
@@ -47,6 +50,19 @@ final class TradersPromises {
         }
     }
 
+    /** The lease lapses on the shard of SNOW, which must stop all that its engine has sent under it. */
+    void lapse(String lease) {
+        LedgerFront shard = cluster.of("SNOW");
+        shard.apply(new CancelCommand.LapseLease(new Lease.Id("alice", lease)));
+        for (Request order : orders) {
+            entered(order)
+                    .filter(found -> order.leases.equals(Set.of(lease))
+                            && found.stop() == null
+                            && shard.ledger.kills().stopOf(found) == null)
+                    .ifPresent(found -> broken.add(order + " outlived its lease"));
+        }
+    }
+
     private static boolean precedes(Request order, Request cancel) {
         boolean bySequence = order.engine.equals(cancel.engine) && !order.copied && !cancel.copied;
         return bySequence
@@ -67,6 +83,9 @@ final class TradersPromises {
     List<String> broken() {
         mustStayOut.forEach(
                 (order, why) -> entered(order).ifPresent(found -> broken.add(order + " entered after " + why)));
+        orders.forEach(order -> entered(order)
+                .filter(found -> !order.leases.contains(found.terms().options().lease()))
+                .ifPresent(found -> broken.add(order + " has not got its Logon's lease")));
         broken.addAll(endedByEarlierCancels());
         return broken;
     }

@@ -49,6 +49,15 @@ abstract class UnreliableFront extends FixOnlyFront {
             loop.execute(this::drain);
         }
 
+        /** Lets the oldest delivery through a shut gate. Returns whether there was one. */
+        boolean passOne() {
+            Runnable oldest = held.poll();
+            if (oldest != null) {
+                loop.execute(oldest);
+            }
+            return oldest != null;
+        }
+
         void pass(Runnable delivery) {
             held.add(delivery);
             loop.execute(this::drain);
