@@ -109,6 +109,8 @@ public final class Printer {
     private static String text(JsonNode value) {
         if (value.isContainerNode()) {
             return value.valueStream().map(Printer::text).collect(Collectors.joining(value.isArray() ? ", " : " "));
+        } else if (value.isFloatingPointNumber()) {
+            return value.decimalValue().toPlainString();
         }
         return value.isNull() ? "" : value.asText();
     }

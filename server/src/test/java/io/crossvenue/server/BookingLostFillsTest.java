@@ -212,6 +212,15 @@ class BookingLostFillsTest {
         assertThat(booked()).containsAll(RIGHT);
     }
 
+    @Test
+    void aPurchaseAndASaleWithFeesAreNoTransfer() throws IOException {
+        adjust("bought", 2).put("fee", "0.01");
+        adjust("sold", -2).put("fee", "0.01");
+
+        assertThat(book("alder", KNOWN + LOST).out()).contains("adjustment bought may stand for it");
+        assertThat(booked()).hasSize(2);
+    }
+
     @ParameterizedTest
     @CsvSource({"10, 16, 2", "10, 17, 0", "2, 16, 0"})
     void aStatedPositionCanShowThatAnAdjustmentWasNoRepair(int size, int stated, int bookings) throws IOException {

@@ -5,6 +5,7 @@ import io.crossvenue.api.json.Words;
 import io.crossvenue.client.ApiClient;
 import io.crossvenue.core.money.Sizes;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -67,9 +68,16 @@ final class EarlierBookings {
                 .collect(Collectors.groupingBy(each -> each.path("price")))
                 .values()
                 .stream()
-                .filter(atOnePrice ->
-                        atOnePrice.stream().mapToLong(EarlierBookings::sizeOf).sum() != 0)
+                .filter(atOnePrice -> !cancelOut(atOnePrice, "size") || !cancelOut(atOnePrice, "fee"))
                 .flatMap(List::stream);
+    }
+
+    private static boolean cancelOut(List<JsonNode> adjustments, String field) {
+        return adjustments.stream()
+                        .map(each -> new BigDecimal(each.path(field).asText("0")))
+                        .reduce(BigDecimal.ZERO, BigDecimal::add)
+                        .signum()
+                == 0;
     }
 
     static List<String> positionOf(JsonNode adjustment) {

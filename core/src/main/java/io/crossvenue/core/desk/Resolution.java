@@ -1,5 +1,6 @@
 package io.crossvenue.core.desk;
 
+import io.crossvenue.core.Refusal;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -94,8 +95,14 @@ public record Resolution(List<Payout> words, List<Payout> replaced) {
         return replaced.size() == REPLACED_MAX || history().anyMatch(word::equals);
     }
 
-    /** As it stood just before that time. */
+    /** As it stood just before that time. Throws a {@link Refusal} if a word that stood then may have been dropped. */
     public Resolution before(long micros) {
+        if (replaced.size() == REPLACED_MAX && micros <= lastMicros()) {
+            throw new Refusal(
+                    Refusal.Kind.CONFLICT,
+                    replaced.get(0).contract() + " has had over " + REPLACED_MAX
+                            + " results, and the earliest are no longer kept; begin the span after its last one");
+        }
         Resolution then = NONE;
         for (Payout word : history().filter(word -> word.atMicros() < micros).toList()) {
             then = then.with(word, micros);

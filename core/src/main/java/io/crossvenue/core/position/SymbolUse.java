@@ -6,6 +6,7 @@ import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.PastContracts;
 import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Listing;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -21,7 +22,8 @@ public record SymbolUse(Positions positions, RemovedSymbols removed, Desk desk, 
     public Optional<String> filledOn(Predicate<String> venues) {
         return traders()
                 .flatMap(trader -> position(trader).parts().stream()
-                        .filter(part -> venues.test(part.venue()) && part.filledMicros() > Math.max(0, sinceMicros))
+                        .filter(part ->
+                                venues.test(part.venue()) && lastFillMicros(trader, part) > Math.max(0, sinceMicros))
                         .map(part -> trader + " has a fill on " + part.venue() + " that may yet be busted"))
                 .findFirst();
     }
@@ -60,14 +62,32 @@ public record SymbolUse(Positions positions, RemovedSymbols removed, Desk desk, 
     private long held(String trader, String venue, boolean hadSymbol) {
         TraderPosition position = position(trader);
         long size = position.costOn(venue).size();
-        long byHand = desk.adjustments().of(trader, contract.name()).stream()
-                .filter(each -> each.venue().equals(venue))
-                .mapToLong(Adjustment::size)
-                .sum();
+        long byHand =
+                adjustments(trader, venue).stream().mapToLong(Adjustment::size).sum();
         if (size != 0 && (hadSymbol || size != byHand)) {
             return size;
         }
         return position.carriedOn().contains(venue) ? position.carried() : 0;
+    }
+
+    /** Release 0.5.0 kept no time. A part that its adjustments do not explain may have filled up to the upgrade. */
+    private long lastFillMicros(String trader, TraderPosition.Part part) {
+        if (part.filledMicros() != 0) {
+            return part.filledMicros();
+        }
+        List<Adjustment> byHand = adjustments(trader, part.venue());
+        long size = byHand.stream().mapToLong(Adjustment::size).sum();
+        long paidMicros = byHand.stream()
+                .mapToLong(each -> Sizes.valueMicros(each.price(), each.size()) + each.feeMicros())
+                .sum();
+        boolean explained = !byHand.isEmpty() && size == part.cost().size() && paidMicros == -part.cashMicros();
+        return explained ? 0 : positions.marks().recordsSinceMicros();
+    }
+
+    private List<Adjustment> adjustments(String trader, String venue) {
+        return desk.adjustments().of(trader, contract.name()).stream()
+                .filter(each -> each.venue().equals(venue))
+                .toList();
     }
 
     private Stream<String> traders() {

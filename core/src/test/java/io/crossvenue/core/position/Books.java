@@ -205,8 +205,16 @@ final class Books {
     }
 
     boolean takes(String symbol, String venue) {
+        return takes(symbol, venue, 0);
+    }
+
+    boolean takesOnceFillsAreOld(String symbol, String venue) {
+        return takes(symbol, venue, cut());
+    }
+
+    private boolean takes(String symbol, String venue, long fillsCountSinceMicros) {
         return ledger.positions()
-                .symbolUse(ledger.desk(), ledger.desk().contract(CONTRACT), 0)
+                .symbolUse(ledger.desk(), ledger.desk().contract(CONTRACT), fillsCountSinceMicros)
                 .otherThan(new Listing(venue, symbol, Outcome.YES))
                 .isEmpty();
     }

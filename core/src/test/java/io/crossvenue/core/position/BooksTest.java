@@ -1,6 +1,7 @@
 package io.crossvenue.core.position;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.desk.Adjustment;
@@ -121,6 +122,38 @@ class BooksTest {
         books.restart();
         books.fill("alder", 1_010, 4_000);
         assertThat(books.figures().averageMicros()).hasValue(600_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void fillsFromBeforeTheUpgradeKeepAnotherSymbolOutAsIfMadeAtIt(boolean closedByHand) {
+        books = new Books(LedgerRules.FROM_0_5);
+        books.fill("alder", 100, 4_000);
+        if (closedByHand) {
+            books.adjust("alder", -100, 4_000, 0);
+        } else {
+            books.fill("alder", -100, 4_000);
+        }
+        books.undo(books.adjust("birch", 5, 3_000, 10_000));
+        books.upgrade(LedgerRules.CURRENT);
+        books.restart();
+
+        assertThat(books.takes("NEXT", "alder")).isFalse();
+        assertThat(books.takes("NEXT", "birch")).isTrue();
+        assertThat(books.takesOnceFillsAreOld("NEXT", "alder")).isTrue();
+    }
+
+    @Test
+    void aDayWhoseResultIsNoLongerKeptIsRefused() {
+        books.fill("alder", 100, 4_000);
+        books.resolve("alder", 10_000);
+        long midnight = books.cut();
+        for (int i = 0; i <= 100; i++) {
+            books.resolve("alder", 100 * i);
+        }
+
+        assertThatThrownBy(() -> books.statement(0, midnight)).hasMessageContaining("C has had over 100 results");
+        assertThat(books.statement(books.cut(), books.cut() + 1)).isEmpty();
     }
 
     @Test
@@ -558,7 +591,8 @@ class BooksTest {
 
         assertThat(books.takes("FIRST", "alder")).isFalse();
         books.adjust("alder", -100, 4_000, 0);
-        assertThat(books.takes("OLD", "alder")).isTrue();
+        assertThat(books.takes("OLD", "alder")).isFalse();
+        assertThat(books.takesOnceFillsAreOld("OLD", "alder")).isTrue();
     }
 
     @Test

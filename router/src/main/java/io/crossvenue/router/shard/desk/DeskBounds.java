@@ -32,8 +32,9 @@ public final class DeskBounds {
                 "adjustments",
                 desk.adjustments().all().size(),
                 DeskChanges.each(change, DeskChange.Adjust.class)
-                        .mapToLong(adjust -> adjust.rows().size())
-                        .sum());
+                        .flatMap(adjust -> adjust.rows().stream())
+                        .filter(adjustment -> !adjustment.isUndo()) // Each has one at most, and a wrong one needs it.
+                        .count());
         ContractRules.check(desk, change);
         checkRows(
                 "traders",
