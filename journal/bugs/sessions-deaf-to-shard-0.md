@@ -6,7 +6,7 @@
 
 **Cause.** If shard 0 is down, no router can open a session, and a Logout would take away the cancels that still work. The router could not tell that from a cut of its own links.
 
-**Fix.** After 10 s it asks the other routers each second (`Shard0Inquiry`). Each tries an empty save of sessions, which needs just what a Logon does, and answers only if that succeeds. At the first yes the router logs its sessions out,
+**Fix.** After 10 s it asks the other routers each second (`BetterRouterInquiry`). Each tries an empty save of sessions, which needs just what a Logon does, and answers only if that succeeds. At the first yes the router logs its sessions out,
 and its port stays shut until it reaches shard 0 itself. The links are dialled only when they are first needed.
 
 A first try answered through the router's front that follows no desk. That front never hears an answer to a call that names no caller, so every inquiry got no.

@@ -75,7 +75,7 @@ final class FixConnections implements CutOff.Listener {
     @SuppressWarnings("FutureReturnValueIgnored")
     private void watch(int round, boolean maySendAway) {
         if (maySendAway) {
-            apiThread.front().othersReachShard0().thenAccept(better -> look(round, better, !better));
+            apiThread.front().anotherRouterIsBetter().thenAccept(better -> look(round, better, !better));
         } else {
             apiThread.loop().schedule(LOOK_NS, () -> look(round, false, false));
         }

@@ -120,8 +120,8 @@ final class FixPort {
     private void inquire() {
         inquiring = true;
         Front front = apiThread.front();
-        front.othersReachShard0()
-                .thenCompose(first -> front.othersReachShard0())
+        front.anotherRouterIsBetter()
+                .thenCompose(first -> front.anotherRouterIsBetter())
                 .thenAccept(reached -> {
                     openForLeases = !reached;
                     apiThread.loop().schedule(reached ? PROBE_NS : FOR_LEASES_NS, () -> {

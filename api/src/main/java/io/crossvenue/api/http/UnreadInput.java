@@ -3,9 +3,9 @@ package io.crossvenue.api.http;
 import io.crossvenue.api.ByteBudget;
 import io.crossvenue.api.ReadClock;
 import io.crossvenue.platform.Loop;
+import io.crossvenue.platform.real.KernelTimes;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelException;
 import io.netty.channel.epoll.EpollSocketChannel;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -118,7 +118,9 @@ final class UnreadInput {
     void burstEnded(boolean more) {
         Chunk last = chunks.peekLast();
         if (last != null && burstBytes > 0) {
-            long cameNs = lastDataNs(last.span);
+            long cameNs = Math.min(
+                    last.span.latestNs(),
+                    loop.nowNs() - KernelTimes.quietForNs(channel).orElse(0));
             boolean exact = !more && !paused && pausedNs == null && !last.span.resent() && burstBytes < BURST_BYTES_MAX;
             last.end = exact && channel instanceof EpollSocketChannel
                     ? new ReadClock.Span(cameNs, cameNs, false)
@@ -187,21 +189,6 @@ final class UnreadInput {
         return pausedNs == null
                 ? span
                 : new ReadClock.Span(Math.min(pausedNs, span.earliestNs()), span.latestNs(), span.resent());
-    }
-
-    /** Linux notes when a socket last got data, even while its process is paused or has yet to accept it. */
-    private long lastDataNs(ReadClock.Span read) {
-        try {
-            return channel instanceof EpollSocketChannel socket
-                    ? Math.min(
-                            read.latestNs(),
-                            loop.nowNs()
-                                    - TimeUnit.MILLISECONDS.toNanos(
-                                            socket.tcpInfo().lastDataRecv()))
-                    : read.latestNs();
-        } catch (ChannelException closed) {
-            return read.latestNs();
-        }
     }
 
     private void release(Chunk chunk) {

@@ -135,7 +135,7 @@ class BotSessionTest {
     void butARouterStaysShutWhileAnotherCanTakeTheLogon() {
         cluster.sessionsDown = true;
         cluster.outOfReach = List.of(0);
-        cluster.othersReachShard0 = true;
+        cluster.anotherRouterIsBetter = true;
         bench.logOn("bob");
 
         for (int second = 0; second < 15; second++) {

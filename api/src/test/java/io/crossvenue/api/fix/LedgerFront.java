@@ -79,7 +79,7 @@ final class LedgerFront extends UnreliableFront {
 
     boolean inDoubt;
     boolean cutOff;
-    boolean othersReachShard0;
+    boolean anotherRouterIsBetter;
 
     int renewals;
     Timing lastRenewal;
@@ -481,9 +481,9 @@ final class LedgerFront extends UnreliableFront {
     }
 
     @Override
-    public CompletableFuture<Boolean> othersReachShard0() {
+    public CompletableFuture<Boolean> anotherRouterIsBetter() {
         CompletableFuture<Boolean> answer = new CompletableFuture<>();
-        loop.schedule(TimeUnit.SECONDS.toNanos(1), () -> answer.complete(othersReachShard0));
+        loop.schedule(TimeUnit.SECONDS.toNanos(1), () -> answer.complete(anotherRouterIsBetter));
         return answer;
     }
 

@@ -85,7 +85,7 @@ class SessionTest {
     void soDoesOneThatIsCutOffFromAShardButItTakesThemBackForEverLonger() {
         RawTrader alice = bench.logOn("alice");
         bench.cluster.outOfReach = List.of(1);
-        bench.cluster.othersReachShard0 = true;
+        bench.cluster.anotherRouterIsBetter = true;
         bench.pass(9);
         assertThat(alice.closed).isFalse();
         bench.pass(3);
@@ -104,7 +104,7 @@ class SessionTest {
     void aSessionThatItTakesBackIsToldOfTheShardAndOfItsReturn() {
         RawTrader alice = bench.logOn("alice");
         bench.cluster.outOfReach = List.of(1);
-        bench.cluster.othersReachShard0 = true;
+        bench.cluster.anotherRouterIsBetter = true;
         bench.pass(37);
         assertThat(alice.closed).isTrue();
         RawTrader back = bench.logOn("alice");
@@ -120,7 +120,7 @@ class SessionTest {
     @Test
     void soIsTheFirstSessionOfARouterThatHadNoneToSendAway() {
         bench.cluster.outOfReach = List.of(1);
-        bench.cluster.othersReachShard0 = true;
+        bench.cluster.anotherRouterIsBetter = true;
         bench.pass(37);
         RawTrader alice = bench.logOn("alice");
 
@@ -168,7 +168,7 @@ class SessionTest {
     void sessionsThatCanHearNoFillsOfShard0AreEndedIfOtherRoutersReachIt() {
         RawTrader alice = bench.logOn("alice");
         bench.cluster.outOfReach = List.of(0);
-        bench.cluster.othersReachShard0 = true;
+        bench.cluster.anotherRouterIsBetter = true;
 
         bench.pass(40);
 
@@ -181,7 +181,7 @@ class SessionTest {
         RawTrader alice = bench.logOn("alice");
         assertThat(alice.take()).isEmpty();
         bench.cluster.outOfReach = List.of(0);
-        bench.cluster.othersReachShard0 = false;
+        bench.cluster.anotherRouterIsBetter = false;
 
         bench.pass(40);
 
@@ -236,7 +236,7 @@ class SessionTest {
         bench.pass(35);
         assertThat(alice.closed).isFalse();
 
-        bench.cluster.othersReachShard0 = true;
+        bench.cluster.anotherRouterIsBetter = true;
         bench.pass(3);
 
         assertThat(alice.closed).isTrue();

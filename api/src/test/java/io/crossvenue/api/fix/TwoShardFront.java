@@ -193,8 +193,8 @@ final class TwoShardFront extends FixOnlyFront {
     }
 
     @Override
-    public CompletableFuture<Boolean> othersReachShard0() {
-        return first.othersReachShard0();
+    public CompletableFuture<Boolean> anotherRouterIsBetter() {
+        return first.anotherRouterIsBetter();
     }
 
     @Override

@@ -332,7 +332,7 @@ final class ScriptedFront implements Front {
     }
 
     @Override
-    public CompletableFuture<Boolean> othersReachShard0() {
+    public CompletableFuture<Boolean> anotherRouterIsBetter() {
         throw new UnsupportedOperationException();
     }
 

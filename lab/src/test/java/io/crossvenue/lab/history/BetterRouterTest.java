@@ -29,7 +29,7 @@ class BetterRouterTest {
                 .containsExactly(1);
 
         // The first answers come before the links are up.
-        assertThat(Stream.generate(() -> routers.result(asker.send(Front::othersReachShard0)))
+        assertThat(Stream.generate(() -> routers.result(asker.send(Front::anotherRouterIsBetter)))
                         .limit(5)
                         .anyMatch(yes -> yes))
                 .isEqualTo(upForOthers);

@@ -119,7 +119,7 @@ class OneShardAwayTest {
     }
 
     private List<Boolean> inquireFiveTimes(Routers.Node asker) {
-        return Stream.generate(() -> routers.result(asker.send(Front::othersReachShard0)))
+        return Stream.generate(() -> routers.result(asker.send(Front::anotherRouterIsBetter)))
                 .limit(5)
                 .toList();
     }

@@ -8,7 +8,6 @@ import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
@@ -16,7 +15,6 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Objects;
 import java.util.OptionalLong;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -215,9 +213,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
     @Override
     public OptionalLong quietForNs() {
-        return channel instanceof EpollSocketChannel socket && socket.isOpen()
-                ? OptionalLong.of(TimeUnit.MILLISECONDS.toNanos(socket.tcpInfo().lastDataRecv()))
-                : OptionalLong.empty();
+        return KernelTimes.quietForNs(channel);
     }
 
     @Override

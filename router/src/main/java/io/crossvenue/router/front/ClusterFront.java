@@ -72,7 +72,7 @@ public final class ClusterFront implements Front {
     private final DeskCalls deskCalls;
     private final EpochDelivery epochs;
     private final StreamHold hold;
-    private final Supplier<CompletableFuture<Boolean>> othersReachShard0;
+    private final Supplier<CompletableFuture<Boolean>> anotherRouterIsBetter;
     private final long source;
     private long changes;
 
@@ -91,7 +91,7 @@ public final class ClusterFront implements Front {
         hold = new StreamHold(loop, settings.answers());
         this.loop = loop;
         this.clock = clock;
-        othersReachShard0 = () -> inquiry.get().thenApplyAsync(Function.identity(), loop);
+        anotherRouterIsBetter = () -> inquiry.get().thenApplyAsync(Function.identity(), loop);
         RandomGenerator random = host.newRandom();
         source = random.nextLong() >>> 1 | 1;
         for (int shard = 0; shard < membership.shards(); shard++) {
@@ -538,8 +538,8 @@ public final class ClusterFront implements Front {
     }
 
     @Override
-    public CompletableFuture<Boolean> othersReachShard0() {
-        return othersReachShard0.get();
+    public CompletableFuture<Boolean> anotherRouterIsBetter() {
+        return anotherRouterIsBetter.get();
     }
 
     private static String owner(Trader viewer) {

@@ -296,7 +296,7 @@ public interface Front {
      * Whether another router says that it can open a FIX session, and lacks fewer shards if this one has shard 0. A "no" takes
      * a second, and may be only silence.
      */
-    CompletableFuture<Boolean> othersReachShard0();
+    CompletableFuture<Boolean> anotherRouterIsBetter();
 
     /** Whether a leader keeps new orders back while it checks, after a start, that no history was lost. */
     boolean reopening();

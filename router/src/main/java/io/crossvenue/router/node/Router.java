@@ -59,7 +59,7 @@ public final class Router {
     private final Loop control;
     private final Pull pull;
     private final DeskFollower desk;
-    private final Shard0Inquiry inquiry;
+    private final BetterRouterInquiry inquiry;
     private final Map<Integer, HeldShard> held = new ConcurrentSkipListMap<>();
     /** By shard. A front may hear of a placement before the control loop does. */
     private final List<CompletableFuture<HeldShard>> whenHeld;
@@ -97,7 +97,7 @@ public final class Router {
                 .toList();
         control = host.newLoop("desk");
         desk = new DeskFollower(control, this::revise);
-        inquiry = new Shard0Inquiry(control, replication.peers(), membership.self(), this::deskFront);
+        inquiry = new BetterRouterInquiry(control, replication.peers(), membership.self(), this::deskFront);
         context = new RouterContext(
                 host,
                 sockets,

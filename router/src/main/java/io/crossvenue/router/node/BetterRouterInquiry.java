@@ -19,7 +19,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Lets a router that has lost a shard ask the others whether they could take over its FIX sessions. Only a yes is sent. */
-final class Shard0Inquiry {
+final class BetterRouterInquiry {
     private static final String SERVICE = "shard-0-inquiry";
     private static final long WAIT_NS = 1_000 * Time.MILLIS;
 
@@ -32,7 +32,7 @@ final class Shard0Inquiry {
     private boolean dialling;
 
     /** The front is one on this loop. */
-    Shard0Inquiry(Loop loop, Peers peers, int self, Supplier<Front> front) {
+    BetterRouterInquiry(Loop loop, Peers peers, int self, Supplier<Front> front) {
         this.loop = loop;
         this.peers = peers;
         this.self = self;
