@@ -134,6 +134,28 @@ class EarlyWithdrawalsTest {
                 .isZero();
     }
 
+    @Test
+    void aLargerAndLaterCrowdElsewhereLeavesASlowVenueItsTurn() {
+        shard = new TestShard(new VenueTerms("A", Finality.ORDERED, 100, 1_000_000, 0, Fees.FREE), Outcome.YES);
+        List<Long> slow = new ArrayList<>();
+        for (int i = 0; i < 3_040; i++) {
+            boolean onA = i < 40;
+            Terms terms =
+                    new Terms(Side.BUY, Outcome.YES, 100_00, 3_000, TimeInForce.GTD, expiry + (onA ? 10 : 13) * SECOND);
+            long number = shard.submit(terms.with(terms.options().withVenues(List.of(onA ? "A" : "B"))));
+            report(shard.order(number).children().get(0), ChildState.WORKING);
+            slow.addAll(onA ? List.of(number) : List.of());
+            shard.waitMillis(2);
+        }
+        shard.change(new DeskChange.PutVenues(List.of(
+                new VenueTerms("A", Finality.ORDERED, 100, 10, 0, Fees.FREE),
+                new VenueTerms("B", Finality.ORDERED, 100, 400, 0, Fees.FREE))));
+
+        runUntil(expiry + 10 * SECOND - SECOND / 5);
+
+        assertThat(slow).filteredOn(withdrawn()::contains).hasSizeGreaterThanOrEqualTo(37);
+    }
+
     private Stream<Child> liveOnA() {
         return shard.ledger
                 .orders()

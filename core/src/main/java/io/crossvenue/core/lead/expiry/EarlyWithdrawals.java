@@ -22,6 +22,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.TreeSet;
 import java.util.function.IntSupplier;
+import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -47,16 +48,12 @@ final class EarlyWithdrawals {
     private final NavigableSet<Due> queue;
     private final IntSupplier cancelsInQueue;
     private final CancelRate rate;
-    private final Map<String, AtVenue> venues = new LinkedHashMap<>();
+    private final Bottleneck leader = new Bottleneck(due -> true);
+    private final Map<String, Bottleneck> venues = new LinkedHashMap<>();
     /** Each has the cancels that it would need if it returned. */
     private final NavigableSet<Due> withdrawn = new TreeSet<>();
 
-    private @Nullable Due rankedThrough;
-    private @Nullable Crowd crowd;
-
-    /** Children, for the leader's sake, from any venue. */
-    private long toWithdraw;
-
+    private boolean crowded;
     private boolean looking;
     private boolean withdrawing;
     private boolean returning;
@@ -64,16 +61,53 @@ final class EarlyWithdrawals {
 
     private record Ranked(Due due, int distance) {}
 
-    private static final class AtVenue {
+    /** The leader or a venue. Each has its own most pressing crowd, and a number of its children that must go before the next look. */
+    private final class Bottleneck {
+        final Predicate<Due> passes;
         final Queue<Ranked> farthest =
                 new PriorityQueue<>(Comparator.comparingInt(Ranked::distance).reversed());
+
+        @Nullable
+        Crowd crowd;
+
+        @Nullable
+        Due rankedThrough;
+
         long toWithdraw;
 
-        /** Orders that the venue's own limit calls for go first, since they relieve the leader too. */
-        boolean goesBefore(AtVenue other) {
-            return (toWithdraw > 0) == (other.toWithdraw > 0)
-                    ? farthest.element().distance > other.farthest.element().distance
-                    : toWithdraw > 0;
+        Bottleneck(Predicate<Due> passes) {
+            this.passes = passes;
+        }
+
+        void plan(@Nullable Crowd worst) {
+            if (worst == null || crowd == null || !worst.overlaps(crowd) || farthest.isEmpty()) {
+                farthest.clear();
+                rankedThrough = null;
+            }
+            crowd = worst;
+            toWithdraw = worst == null ? 0 : worst.surplus();
+        }
+
+        /** Ranks one more of the crowd or, once all are ranked, withdraws one. Returns false if there is nothing to do. */
+        boolean step() {
+            if (crowd == null || toWithdraw <= 0) {
+                return false;
+            }
+            Due unranked = rankedThrough == null || rankedThrough.compareTo(crowd.first()) < 0
+                    ? queue.ceiling(crowd.first())
+                    : queue.higher(rankedThrough);
+            if (unranked != null && unranked.compareTo(crowd.last()) <= 0) {
+                rankedThrough = unranked;
+                if (passes.test(unranked)) {
+                    farthest.add(new Ranked(unranked, distance.applyAsInt(proposals.order(unranked.order()))));
+                }
+                return true;
+            }
+            Ranked head = farthest.poll();
+            if (head != null && queue.contains(head.due) && crowd.covers(head.due)) {
+                withdrawUnlessNearer(head, this);
+            }
+            return head != null;
         }
     }
 
@@ -126,11 +160,7 @@ final class EarlyWithdrawals {
         looking = false;
         watch();
         plan();
-        if (crowd == null || next() == null) {
-            venues.values().forEach(venue -> venue.farthest.clear());
-            rankedThrough = null;
-        }
-        if (crowd != null && !withdrawing) {
+        if (crowded && !withdrawing) {
             withdrawing = true;
             decisions.endings.run(() -> {
                 withdrawing = step();
@@ -139,7 +169,7 @@ final class EarlyWithdrawals {
                 }
                 return withdrawing;
             });
-        } else if (crowd == null && !returning && ++looks % LOOKS_PER_RETURN == 0 && roomForAll()) {
+        } else if (!crowded && !returning && ++looks % LOOKS_PER_RETURN == 0 && roomForAll()) {
             returning = true;
             decisions.sweeps.run(() -> returning = returnNext());
         }
@@ -171,7 +201,7 @@ final class EarlyWithdrawals {
     }
 
     private boolean returnNext() {
-        Due due = crowd == null ? withdrawn.higher(returnableAfter()) : null;
+        Due due = crowded ? null : withdrawn.higher(returnableAfter());
         if (due != null) {
             decisions.sweeps.attend(due.order());
             proposals.propose(new OrderEdit.MarkHeld(due.order(), null));
@@ -195,7 +225,6 @@ final class EarlyWithdrawals {
         return new CancelForecast(cancels, rate.measure(), venuesPerSec, share, soonMicros);
     }
 
-    /** Finds the most pressing crowd, and how many of it must go before the next look. */
     private void plan() {
         long now = time.wallMicros();
         // Withdrawals end a look ahead of the expiry, so that none is left to compete with it.
@@ -206,63 +235,29 @@ final class EarlyWithdrawals {
             }
             forecast.add(due);
         }
-        crowd = forecast.worst();
-        toWithdraw = surplus(forecast.atLeader);
-        forecast.atVenues.forEach((name, cancels) -> at(name).toWithdraw = surplus(cancels));
+        crowded = forecast.worst() != null;
+        leader.plan(forecast.atLeader.worst());
+        forecast.atVenues.forEach((name, cancels) -> at(name).plan(cancels.worst()));
     }
 
-    private AtVenue at(String venue) {
-        return venues.computeIfAbsent(venue, first -> new AtVenue());
+    private Bottleneck at(String venue) {
+        return venues.computeIfAbsent(
+                venue, first -> new Bottleneck(due -> due.cancels().contains(venue)));
     }
 
-    private long surplus(CancelQueue cancels) {
-        Crowd worst = cancels.worst();
-        return worst != null && crowd != null && worst.overlaps(crowd) ? worst.surplus() : 0;
-    }
-
-    /** Ranks one more of the crowd or, once all are ranked, withdraws one. */
+    /** Orders that a venue's own limit calls for go first, since they relieve the leader too. */
     private boolean step() {
-        if (crowd == null) {
-            return false;
-        }
-        Due unranked = rankedThrough == null || rankedThrough.compareTo(crowd.first()) < 0
-                ? queue.ceiling(crowd.first())
-                : queue.higher(rankedThrough);
-        if (unranked != null && unranked.compareTo(crowd.last()) <= 0) {
-            rankedThrough = unranked;
-            Ranked ranked = new Ranked(unranked, distance.applyAsInt(proposals.order(unranked.order())));
-            unranked.cancels().stream()
-                    .distinct()
-                    .forEach(venue -> at(venue).farthest.add(ranked));
-            return true;
-        }
-        AtVenue venue = next();
-        if (venue != null) {
-            Ranked head = venue.farthest.remove();
-            if (queue.contains(head.due) && crowd.covers(head.due)) {
-                withdrawUnlessNearer(head, venue);
-            }
-        }
-        return venue != null;
+        return venues.values().stream().anyMatch(Bottleneck::step) || leader.step();
     }
 
-    private @Nullable AtVenue next() {
-        AtVenue best = null;
-        for (AtVenue venue : venues.values()) {
-            boolean wanted = !venue.farthest.isEmpty() && (toWithdraw > 0 || venue.toWithdraw > 0);
-            best = wanted && (best == null || venue.goesBefore(best)) ? venue : best;
-        }
-        return best;
-    }
-
-    private void withdrawUnlessNearer(Ranked ranked, AtVenue venue) {
+    private void withdrawUnlessNearer(Ranked ranked, Bottleneck from) {
         Order order = proposals.order(ranked.due.order());
         int away = distance.applyAsInt(order);
         if (away < ranked.distance) {
-            venue.farthest.add(new Ranked(ranked.due, away));
+            from.farthest.add(new Ranked(ranked.due, away));
         } else if (order.hold() != Hold.CHILD_CAP) {
             for (String name : Expiries.cancelsOf(order, order.hold())) {
-                toWithdraw--;
+                leader.toWithdraw--;
                 at(name).toWithdraw--;
                 rate.proposed();
                 decisions.whenCommitted(rate::committed);
