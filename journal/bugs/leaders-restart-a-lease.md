@@ -11,4 +11,4 @@ The silence before the first change is still lost, as are each leader's first ha
 
 **Cost.** After each change of leader, one entry for each lease, and a few dozen more at most while a bot stays silent. It was not timed.
 
-**Test.** `LeaseTest.leadersThatKeepChangingKeepALiveBotsOrdersAndNotADeadOnes`.
+**Test.** `LeaseTest.leadersThatKeepChangingKeepALiveBotsOrdersAndNotADeadOnes`. In one run of the tester's script, the orders were cancelled after 46 s and 14 changes of leader.
