@@ -67,16 +67,19 @@ class KalshiVenueTest extends ConsoleFixture {
         CLUSTER.setBook("birch", "C1", "", "0.50 100");
         terminal.await("book C1", "100");
         CLUSTER.control("birch", "PUT", "/faults", Map.of("lostOrder", 1));
-        List<String> lost = new ArrayList<>();
-        while (lost.size() < 4) {
-            lost.add(terminal.json("buy C1 10 0.55 --venues birch --no-wait")
-                            .path("orderId")
-                            .asText() + "-1");
+        List<String> orders = new ArrayList<>();
+        while (orders.size() < 4) {
+            orders.add(terminal.json("buy C1 10 0.55 --venues birch --no-wait")
+                    .path("orderId")
+                    .asText());
         }
         Browser.eventually(() -> assertThat(terminal.json("admin settle-lost").findValuesAsText("lastAnswer"))
                 .hasSize(4)
                 .containsOnly("shut-out"));
         CLUSTER.control("birch", "PUT", "/faults", Map.of("lostOrder", 0));
+        // An order's lost child need not be its first.
+        List<String> lost = terminal.json("admin settle-lost").findValuesAsText("childId");
+        assertThat(lost).map(child -> child.substring(0, child.indexOf('-'))).hasSameElementsAs(orders);
 
         openOperations(0, CLUSTER.info().operatorKey());
         browser.click("#settle-lost");
