@@ -195,13 +195,11 @@ class PullOutlivesItsRouterTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a kill request that the disk refused is kept only in memory",
-            withExceptions = MultipleFailuresError.class)
     void aPullFromAFullDiskOutlivesAReboot() {
         pullAndReboot(true);
 
-        assertSoftly(promise -> promise.assertThat(routers.liveAtVenue()).isZero());
+        assertThat(routers.liveAtVenue()).isZero();
+        assertThat(routers.ask(front -> front.health(0)).kills()).containsExactly(Kill.DESK);
     }
 
     @Test

@@ -28,6 +28,9 @@ import org.slf4j.LoggerFactory;
 final class KillRequest {
     private static final Logger LOG = LoggerFactory.getLogger(KillRequest.class);
     private static final String FILE = "kill-request";
+    /** A request that is written in advance, since a full disk can still rename a file. */
+    private static final String SPARE = "spare";
+
     private static final String MARK = "made-";
     private static final long RETRY_NS = 100 * Time.MILLIS;
     private static final long SAVE_WITHIN_NS = 1_000 * Time.MILLIS;
@@ -67,6 +70,9 @@ final class KillRequest {
                     .decode(WholeFiles.read(host.disk(), folder.resolve(FILE)))
                     .toString();
             loop.execute(() -> start(saved));
+        }
+        if (!foundAtStart.contains(SPARE)) {
+            writeSpare();
         }
     }
 
@@ -134,7 +140,28 @@ final class KillRequest {
             host.disk().syncFolder(dataDir);
             return "";
         } catch (UncheckedIOException e) {
-            return String.valueOf(e.getMessage());
+            return useSpare() ? "" : String.valueOf(e.getMessage());
+        }
+    }
+
+    private void writeSpare() {
+        try {
+            WholeFiles.replace(host.disk(), folder, SPARE, "an operator".getBytes(StandardCharsets.UTF_8));
+            host.disk().syncFolder(dataDir);
+        } catch (UncheckedIOException e) {
+            LOG.warn("A reboot would forget a pull that is made while the disk is full: {}", e.getMessage());
+        }
+    }
+
+    private boolean useSpare() {
+        try {
+            if (!host.disk().exists(folder.resolve(FILE))) {
+                host.disk().rename(folder.resolve(SPARE), folder.resolve(FILE));
+            }
+            host.disk().syncFolder(folder);
+            return true;
+        } catch (UncheckedIOException e) {
+            return false;
         }
     }
 
@@ -177,5 +204,6 @@ final class KillRequest {
         } catch (UncheckedIOException e) {
             LOG.error("Delete {}, or the next start turns the kill switch on again: {}", folder, e.getMessage());
         }
+        writeSpare();
     }
 }
