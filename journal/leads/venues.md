@@ -29,3 +29,5 @@
 | Retiring the router that pulled; the timer of `CancelsByHand`; a recurring throw | Not tried. |
 | Unpaced small children; reductions that starve children; turns at sessions through a failover; children that a whole-second venue ends early | Not tried. |
 | Seen once each: 300 paid 0.58 under `cancel-new`; bites of 0.69; two orders just worse than their quotes | Not tried. |
+| Seeds 73004725, 73006451, 72200458 and 72200493 | Ran. All four pass. We did not check that each still takes its old course. |
+| The price audit's excuses, and a router that pays for speed without saying so | Not tried. Nor were [the paired prices](../price-against-0.5.0.md) measured again. |
