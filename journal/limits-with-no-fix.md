@@ -39,3 +39,10 @@ Another design could avoid these, so [the known issues](../docs/known-issues.md#
 | Another firm's size stands exactly where the desk expects its own, or claimed size | The feed and the reports are the same in [each of three pairs of histories](size-in-doubt.md#what-cannot-be-told-apart). To wait in both would cost the order its next best price in the usual one. | A claim lapses after 1.25 round trips and 10 ms. A resting child's size is known at its report, or at the answer to a query. |
 
 The same goes for [cancels after a power cut, with a shard still down](desk-leads.md). They wait because any shard may have saved a key's revocation.
+
+## Overload
+
+These two cost time and no right answer. They stay listed as open bugs.
+
+- **Refusals last until the flooders' queues are empty.** In one history clients make their orders in 15 s, and their queues deliver them over 50 s. In the other they make them over 50 s. Undated orders reach the router alike, and in the second history it has promised to refuse whoever sends most, a steady trader included. Sparing each trader's earlier rate would be another promise. In [the runs](bugs/z1-refusals-outlast-a-flood.md) with all fixes, refusals ended with the last order's first arrival.
+- **A first long pause costs an election.** For its first 50 ms, a leader that is paused for 120 ms is as silent as one that has stopped, and the second must be replaced by then. Heartbeats from outside the JVM could tell a collection apart, but not a withheld processor.

@@ -17,7 +17,10 @@ public final class ByteBudget {
 
     /** Returns whether there was room. The last charge may pass a limit, so no one answer is too large by itself. */
     public synchronized boolean charge(String owner, long bytes) {
-        if (held >= allMax || heldFor.getOrDefault(owner, 0L) >= eachMax) {
+        long own = heldFor.getOrDefault(owner, 0L);
+        // Its limit shrinks with what the others hold, so a few who take all that they may still leave room.
+        double leftByOthers = (double) (allMax - (held - own)) / (double) allMax;
+        if ((double) own >= (double) eachMax * leftByOthers) {
             return false;
         }
         held += bytes;

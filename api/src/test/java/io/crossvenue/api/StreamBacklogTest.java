@@ -21,6 +21,19 @@ class StreamBacklogTest {
     }
 
     @Test
+    void readersWhoTakeAllThatTheyMayLeaveRoomForAnother() {
+        ByteBudget shared = new ByteBudget(4_000, 1_000);
+        for (int reader = 0; reader < 10; reader++) {
+            for (int stream = 0; stream < 200; stream++) {
+                new StreamBacklog(shared, "slow" + reader).mayHold(10);
+            }
+        }
+
+        assertThat(new StreamBacklog(shared, "ann").mayHold(10)).isTrue();
+        assertThat(shared.held()).isLessThanOrEqualTo(4_000);
+    }
+
+    @Test
     void whatIsWrittenOrDroppedIsGivenBack() {
         anns.mayHold(150);
         anns.mayHold(40);

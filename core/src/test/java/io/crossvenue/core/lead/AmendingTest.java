@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.crossvenue.core.Fees;
+import io.crossvenue.core.RoutingEvent;
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.format.ByteWriter;
@@ -233,6 +234,30 @@ class AmendingTest {
         shard.a.reports(CANCELLED, 0);
         shard.amend(number, new Amendment("again", 0, 4_100));
         assertThat(shard.order(number).terms().limit()).isEqualTo(4_100);
+    }
+
+    @Test
+    void anOrderWhoseUnansweredChildEndsIsNotPlannedUnderTermsThatAreBeingAmended() {
+        TestShard none = new TestShard(Finality.NONE);
+        none.a.shows(true, 3_900, 10);
+        none.a.asks(4_000, 10);
+        long buy = none.submit(TestOrders.terms(Side.BUY, 1_000, 5_000, TimeInForce.GTC));
+        none.waitMillis(200);
+        none.b.reports(WORKING, 0);
+        none.waitMillis(1_500);
+        assertThat(none.order(buy).unanswered()).isTrue();
+        none.amend(buy, new Amendment("lower", 0, 3_500));
+        none.a.asks(4_000, 1_000);
+        none.a.asks(4_100, 1_000);
+        none.a.feedCatchesUp();
+
+        none.a.reports(CANCELLED, 0);
+        none.b.reports(CANCELLED, 0);
+
+        assertThat(none.events).doesNotContain(RoutingEvent.INTENT_REFUSED);
+        assertThat(none.order(buy).unsettledChildren())
+                .isNotEmpty()
+                .allMatch(child -> child.intent().price() == 3_500);
     }
 
     @Test

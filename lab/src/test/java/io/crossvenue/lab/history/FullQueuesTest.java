@@ -6,6 +6,7 @@ import static io.crossvenue.lab.history.Routers.key;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.core.RefusalCode;
+import io.crossvenue.core.cancel.Lease;
 import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.router.front.Front;
@@ -29,6 +30,12 @@ class FullQueuesTest {
     @Test
     void quotes() {
         assertOnlyTheLastIsRefusedAndACancelPasses(2_000, front -> front.quote(ANN.name(), "C0", buy(1)));
+    }
+
+    @Test
+    void renewals() {
+        Lease lease = new Lease(new Lease.Id(ANN.name(), "bot"), 60_000);
+        assertOnlyTheLastIsRefusedAndACancelPasses(30_000, front -> front.renewLease(lease, front.now()));
     }
 
     @Test

@@ -19,6 +19,7 @@ import io.crossvenue.core.order.TokenRange;
 import io.crossvenue.router.front.Front;
 import io.crossvenue.router.shard.leader.CancelAllHandler;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -61,6 +62,21 @@ class OrderBudgetTest {
             assertThat(refusalOf(submit("o" + n))).isEmpty();
             routers.cancel("o" + n);
         }
+    }
+
+    @Test
+    void positionsHaveABoundAndThoseWhoHoldOneGoOn() {
+        String refusal = "";
+        for (Iterator<Trader> traders = addTraders(5_000).iterator(); refusal.isEmpty(); ) {
+            routers.offerAt("0.50");
+            OrderKey key = new OrderKey(traders.next().name(), "C0", "first");
+            refusal = refusalOf(front -> front.submit(key, Routers.buy(1)));
+            routers.runFor(10);
+        }
+
+        assertThat(refusal).contains("positions have taken");
+        assertThat(refusalOf(front -> front.submit(new OrderKey("t0", "C0", "second"), Routers.buy(1))))
+                .isEmpty();
     }
 
     @Test

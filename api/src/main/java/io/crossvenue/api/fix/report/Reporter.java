@@ -67,10 +67,8 @@ public final class Reporter {
     /** It may leave reports {@linkplain #unsent unsent}, which must all go before the stream does. */
     public void streamed(Order order, Cursor after) {
         tell(order, mayBeKnown(order), after.text());
-        if (live) {
-            told = after;
-            forget();
-        }
+        told = after; // It moves only for shards that have caught up, so it need not wait for one that is down.
+        forget();
     }
 
     /** The same for an order that ended so long ago that nothing can bring up an older state. Nothing is kept of it. */

@@ -246,8 +246,10 @@ public final class Routing implements Decisions.Decider {
     /** Returns the waits of the order's plan, if it has one. */
     private List<PlanStep.Wait> tend(Order order, OrderWork work) {
         markUnanswered(order, work);
+        // If that has just lifted the mark, the order's amendment is no longer stalled, and must be waited for again.
         boolean routes = order.stop() == null
                 && order.amending() == null
+                && asRouted(order.number()).amending() == null
                 && order.hold() != Hold.CLOCKS_DISAGREE
                 && order.free() > 0;
         long leftNs = work.time(order, time).leftNs();
