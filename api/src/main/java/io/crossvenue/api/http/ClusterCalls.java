@@ -112,8 +112,9 @@ final class ClusterCalls {
             return IntactStarts.NONE;
         }
         JsonFields body = call.body("nothingRestored", "neverRestored");
-        IntactStarts last = body.flag("nothingRestored") ? IntactStarts.LAST : IntactStarts.NONE;
-        return body.flag("neverRestored") ? IntactStarts.ALL : last;
+        IntactStarts last =
+                body.has("nothingRestored") && body.flag("nothingRestored") ? IntactStarts.LAST : IntactStarts.NONE;
+        return body.has("neverRestored") && body.flag("neverRestored") ? IntactStarts.ALL : last;
     }
 
     CompletableFuture<HttpAnswer> vouch(HttpCall call) {

@@ -70,6 +70,7 @@ final class SickDisks {
             case ALL_ROUTERS -> cluster.routers;
         };
         for (SimRouter router : sick) {
+            world.count(role);
             boolean hangs = random.nextBoolean();
             String how = (hangs ? " hangs for " : " is full for ") + forNs / 1_000_000 + " ms";
             story.accept(FaultInjector.line(atNs, role, "the disk of " + router.machine() + how));
