@@ -17,17 +17,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** A session that logs on while a shard is down does not come to the end of its opening reports. */
 class OpeningReportsTest implements MessageSink {
     private final List<String> sent = new ArrayList<>();
 
     @Test
-    @ExpectedToFail(
-            value = "a session forgets orders only once every shard is live",
-            withExceptions = MultipleFailuresError.class)
     void itStillForgetsTheOrdersThatEndOnTheOtherShards() {
         Bench bench = new Bench();
         bench.logOn("alice").send("D", "11=a|" + BUY_100);
