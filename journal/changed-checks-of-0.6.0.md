@@ -105,3 +105,22 @@ All 38 cases that were deleted from `known-bugs/` held in their old form, in one
 | `MarketTrouble`, `HttpApiTest`, `ContractLifeTest` | Each leaves out only what cannot succeed there. |
 | `KnownFaultsTest` | Its three tests are in `TrueWordsTest`, with their assertions. |
 | All others | They lost their marks, or follow new signatures and constants. |
+
+## The last fixes
+
+A model-run reader who wrote none of the changes read the changed lines of the tests, the audit and the simulated venue from 3e8a5559 to 4958d226, and of the tests and the audit on to 3f8659f5. Nothing was run or put back.
+
+| Check | Verdict |
+|---|---|
+| `RandomRepairsTest`: a copy after freed names | **Weaker.** Books had to be exact on 12 seeds. On 100, any may now differ in all but sizes and cash, if the alert speaks of earlier costs. It does not check that the alert names the right contract. |
+| Its marked twin, and `DeskRepairTest`'s marked test of a lost undo | **Weaker.** Both were deleted. `CutOffCopyTest` covers the usual way there, but [a second restore](bugs/w13-repair-and-freed-names.md) can still lose those costs. |
+| `KalshiFaultsTest.soDoesOneThatTheFeedMissed` | **Narrower.** It lost its mark when its fault became a frozen feed. A close that is lost on a live feed has no test. |
+| `EndCheck` | **A new excuse,** for a trader on a router that is shut out. It is narrow: only in the simulator, and only once the order is in an archive. |
+| `KalshiVenueTest` | **Weaker.** After one failure, a lost child need no longer be its order's first. Why the first ended was not traced. |
+| `KalshiBalanceTest` | Slightly weaker. It no longer asserts the first balance, and relies on the timing of a real second session. Its author saw it fail without the fix. |
+| `PositionCommandsTest` | One `close` gained `--no-wait` and keeps its figures. So a waiting close is no longer checked on that thin book. Its author recorded no reason. |
+| `VenueAwayAtStartTest`, `BooksTest`, the rest of `DeskRepairTest` | They asserted bugs, and now assert the right outcomes. |
+| `AuditFilesTest`, `KeyScrubberTest` | As strict. The restore now puts back the run's mark too, as a whole folder's does. |
+| `MassCancelOrderTest`, `SessionTest`, `RandomEnginesTest`, `RelistingTest`, `ClusterInitTest`, `PullOutlivesItsRouterTest`, and Kalshi's pause | Stricter. |
+| The campaign | It draws more hardships, so some seeds take another course. `CampaignTest` runs those on top of its count. |
+| All others | They lost their marks, or follow new signatures. |

@@ -14,7 +14,7 @@ Each argument gives two situations in which the routers see the same and should 
 | Retired routers are restored from before the cluster grew, and reach none of the added ones | Their disks, files and peers are those of a cluster that never grew and only lost power, which must start with no operator. `TwoHistoriesTest.norDoTheyWhileTheAddedRoutersAreDown` is marked for this. | [A changed password](bugs/retired-routers-with-an-old-file.md) keeps them from every venue. Without one, the venues show the loss, and the kill switch goes on. |
 | The added routers were frozen during that restore, and commit before they hear of it | They hear the same from a retired router that is off as from one whose answer is on its way, and must trade in the first case. `addedRoutersThatWereFrozenDuringARestoreCommitNothingAfterIt` is marked for this. | They ask five times a second, and [both sides stop](bugs/two-histories-meet-too-late.md) at the first answer. |
 | A request waited in a proxy, and its client sent no time | Its bytes, and when they reach the router, are those of a request that was just sent. Refusing every undated change would break all of 0.3.0's clients. | [`Crossvenue-Decided`](dating-changes.md), which the command line and the console send, and `enterBy`. FIX messages carry their time. |
-| An undated repeat of a forgotten order, when only a waived venue knows of the loss | In one history this submit traded and was forgotten. In the other a different one was, and this one is new. Disks and request are the same, and the only witness is the venue that does not list. | Nothing trades without the waiver. [A dated repeat is refused](bugs/forgotten-order-trades-again.md). |
+| A newly dated and unmarked repeat of a forgotten order, when only a waived venue knows of the loss | In one history this submit traded and was forgotten. In the other a different one was, and this one is new. Disks and request are the same, and the only witness is the venue that does not list. | Nothing trades without the waiver. [Any other repeat is refused](bugs/t1-repeat-after-a-waiver.md). |
 | A pull misses a venue that was added while its router was away | That router's disk and file are the same whether or not one was added. A pull is for times with no majority, so no peer need be there to say. It could not log on there anyway, unless its file has the venue, and then it pulls there too. | The report lists each venue that was pulled, and the runbook says to check. |
 | New orders trade after a pull whose router has died | If the shard had no child, or was cancelling each itself, the others see the same with and without the pull. | [Older orders wait](possible-pulls.md). Any other pulled child stops the shard, and so does the router's return. |
 
@@ -46,3 +46,22 @@ These two cost time and no right answer. They stay listed as open bugs.
 
 - **Refusals last until the flooders' queues are empty.** In one history clients make their orders in 15 s, and their queues deliver them over 50 s. In the other they make them over 50 s. Undated orders reach the router alike, and in the second history it has promised to refuse whoever sends most, a steady trader included. Sparing each trader's earlier rate would be another promise. In [the runs](bugs/z1-refusals-outlast-a-flood.md) with all fixes, refusals ended with the last order's first arrival.
 - **A first long pause costs an election.** For its first 50 ms, a leader that is paused for 120 ms is as silent as one that has stopped, and the second must be replaced by then. Heartbeats from outside the JVM could tell a collection apart, but not a withheld processor.
+
+## A second reading, for 0.6.0
+
+A model-run reader who wrote none of these arguments checked each item that the known issues listed as unpreventable. Nothing was run. Those that were moved are now among the limits in rare cases.
+
+| Item | Verdict |
+|---|---|
+| A lost child on a `none` venue, and the size behind it | Both hold. |
+| Late fills where no expiry is kept, and early withdrawal | They hold. Under a message limit, a crowd's cancels must be early or late. |
+| Wrong clocks, fees or `finality`, and an operator's false word | They hold. |
+| A lost adjustment that returns | It holds, since either choice is wrong in one history. Booking it, where its id is unused, is our choice. |
+| A forgotten order's repeat | It holds at a waived venue, and its outdated row is mended. The bound of 250,000 names is ours, so that part was moved. |
+| A pull misses a new venue | It holds. |
+| A pull is forgotten halfway through a venue, or with a spare | Moved. [The journal](possible-pulls.md) lists both, and does not argue that no fix exists. |
+| Restored retired routers | It holds. |
+| A move's hold after an unseen fill | Moved. [The argument](what-a-move-holds.md) needs holds, and a router without them has no such limit. |
+| A stall delays a lease's lapse | Moved. Forgiving the stall is a choice, and no argument was given. |
+| A request that waited in a proxy | It holds. |
+| A held-up FIX request looks new | Moved. The only argument is for cancels, and stands among the limits of our design. |

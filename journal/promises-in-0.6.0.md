@@ -27,7 +27,7 @@ Ten are true today, 12 are still weaker for a recorded reason, and two are weake
 | P131 | Running a command again as its error says cannot trade twice. | True again, by [a fix](bugs/t1-repeat-after-a-waiver.md), and stated again. |
 | P160 | Routers of two releases both say so, and there are steps for going back. | **Weaker, with no argument.** `LinkFailure` names the cause, but the changelog gives no steps back from 0.5.0 or 0.6.0. |
 | P217 | Only a change of leader delays a lapse. | Weaker, with reasons. So do [one stall](bugs/t9-late-lapses.md) and [unread FIX messages](leases.md#while-a-fix-session-is-full-of-cancels). |
-| P218 | A lease never lapses early. | Weaker, [with a reason](bugs/t9-late-lapses.md). The known case is [fixed](bugs/t8-stalls-cost-an-engine-its-lease.md), but two long stalls in a row can cost a live bot its lease. |
+| P218 | A lease never lapses early. | Weaker, [with a reason](bugs/t9-late-lapses.md). The known case is [fixed](bugs/t8-stalls-cost-an-engine-its-lease.md), but two long stalls in a row, or [a lack of CPU](leases.md#renewals-that-a-busy-router-cannot-date), can cost a live bot its lease. |
 | P226 | Every `http` line has its sender and terms, and the trail may fill its disk. | Weaker, with reasons: [wrong keys](bugs/y4-trail-lacks-terms-and-senders.md), [floods](bugs/y6-trader-blanks-the-trail.md) and [the disk](audit-trail.md). |
 | P234 | Behind a full FIX session, a live engine keeps its lease and a silent one loses it on time. | The second half is weaker, [with a reason](leases.md#while-a-fix-session-is-full-of-cancels). The first is as P218. |
 | P296 | An order waits for cheaper size even if the market runs away. | Weaker, [with a reason](running-prices.md). |
