@@ -7,12 +7,14 @@ import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.plan.ListingState;
 import io.crossvenue.core.plan.MergedBook;
 import io.crossvenue.venue.config.Fault;
 import io.crossvenue.venue.config.Faults;
+import io.crossvenue.venue.config.SettingsChange;
 import io.crossvenue.venue.config.VenueEvent;
 import java.util.List;
 import java.util.Map;
@@ -172,6 +174,42 @@ class KalshiFaultsTest {
         assertThat(routers.order("resting").stop()).isEqualTo(Stop.OPERATOR);
         assertThat(routers.childrenAtVenue()).isOne();
         assertThat(kills(routers.leader())).isEmpty();
+    }
+
+    /** The cancel makes the next session ask about the child at once, when reads do not show it yet. */
+    @Test
+    void aNewSessionTakesNoChildForLostBeforeItKnowsHowFarReadsTrail() {
+        routers.play(new VenueEvent.SetSettings(SettingsChange.ofStatusLag(5_000), null));
+        routers.runFor(10_000);
+        routers.rest("cancelled");
+        routers.rest("resting");
+        routers.runFor(1_000);
+
+        routers.play(new VenueEvent.Cut(1.0));
+        routers.runFor(100);
+        routers.ask(front -> front.cancel(Routers.ANN, new OrderRef.ByKey(Routers.key("cancelled"))));
+        routers.runFor(20_000);
+
+        assertThat(routers.order("cancelled").isFinal()).isTrue();
+        assertThat(routers.venueRecord()).doesNotContain("groupTriggered");
+    }
+
+    @Test
+    void aGroupThatIsTriggeredLaterDoesNotExplainACancelByHand() {
+        routers.runFor(10_000);
+        routers.rest("resting");
+        routers.play(new VenueEvent.SetFaults(Faults.NONE.with(Fault.LOST_ORDER, 1), 0.1));
+        routers.ask(front -> front.submit(Routers.key("lost"), Routers.RESTING));
+        routers.runFor(200);
+
+        routers.play(new VenueEvent.Cut(1.0));
+        routers.play(new VenueEvent.FeedFreeze(3.0));
+        routers.play(new VenueEvent.CancelByHand(null));
+        routers.runFor(12_000);
+
+        assertThat(routers.venueRecord()).contains("groupTriggered");
+        assertThat(routers.order("resting").stop()).isEqualTo(Stop.OPERATOR);
+        assertThat(routers.liveAtVenue()).isZero();
     }
 
     /** Kalshi cancels a paused market's orders when it reactivates it. Such a cancel looks like one by hand. */

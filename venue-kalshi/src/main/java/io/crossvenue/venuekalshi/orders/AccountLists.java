@@ -57,7 +57,10 @@ final class AccountLists {
 
     /** A fill that the stream has missed is reported. If its order is not known here, that is read and listed instead. */
     void fills(String requestId, long sinceMicros, String cursor) {
-        Page page = new Page(requestId, reads.asOfMicros());
+        reads.onceLagIsKnown(this::refused, () -> fills(new Page(requestId, reads.asOfMicros()), sinceMicros, cursor));
+    }
+
+    private void fills(Page page, long sinceMicros, String cursor) {
         // A second more, since the time for which the last list held was only rough.
         String uri = RestPool.uri(
                 AccountReads.FILLS,

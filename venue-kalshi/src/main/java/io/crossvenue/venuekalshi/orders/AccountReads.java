@@ -17,6 +17,7 @@ final class AccountReads {
     final RestPool pool;
     private final LongSupplier venueMicros;
     private long lagMicros;
+    private boolean lagKnown;
 
     AccountReads(RestPool pool, LongSupplier venueMicros) {
         this.pool = pool;
@@ -47,8 +48,18 @@ final class AccountReads {
         get("/exchange/user_data_timestamp", "as_of_time", failed, body -> {
             long asOfMicros = KalshiJson.time(body, "as_of_time");
             lagMicros = Math.max(0, askedMicros - asOfMicros);
+            lagKnown = true;
             then.accept(asOfMicros);
         });
+    }
+
+    /** Until the store has said how far it trails, an old answer would pass for a fresh one, and a young child for a lost one. */
+    void onceLagIsKnown(Consumer<RestAnswer> failed, Runnable then) {
+        if (lagKnown) {
+            then.run();
+        } else {
+            askAsOf(failed, asOfMicros -> then.run());
+        }
     }
 
     /** An answer without that field is a failure, so that it cannot pass for an empty list. */

@@ -75,7 +75,7 @@ public final class KalshiOrderSession implements OrderSession {
         reads = new AccountReads(new RestPool(account, account.reads()), stream::venueMicros);
         jitter = new SplittableRandom(name.hashCode() + account.loop().nowNs());
         children = new KnownChildren(name);
-        groups = new OrderGroups(account.loop(), name, writes, reads.pool);
+        groups = new OrderGroups(account.loop(), name, writes, reads.pool, stream::venueMicros);
         news = new OrderNews(children, groups, new CancelCauses(account.loop(), reads, groups, facts));
         queries = new OrderQueries(reads, children, groups, news, router);
         lists = new AccountLists(reads, children, news, router);
@@ -292,6 +292,7 @@ public final class KalshiOrderSession implements OrderSession {
 
         private void subscribed(String channel) {
             if (channelsAwaited.remove(channel) && channelsAwaited.isEmpty()) {
+                reads.askAsOf(failure -> {}, asOfMicros -> {});
                 groups.prepare(KalshiOrderSession.this::logOn);
                 account.loop().schedule(GROUPS_AWAITED_NS, KalshiOrderSession.this::logOn);
             }

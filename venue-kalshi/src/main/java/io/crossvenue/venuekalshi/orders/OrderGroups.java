@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,21 +39,28 @@ final class OrderGroups {
     private static final long RETRY_NS = 500 * Time.MILLIS;
     private static final long LOOK_NS = 10 * Time.MILLIS;
 
+    /** An order's end is dated by the engine, whose clock may trail the stream's. */
+    private static final long SKEW_MICROS = 250_000;
+
     final SpentGroups spent;
 
     private final Loop loop;
     private final RestPool writes;
     private final RestPool reads;
+    private final LongSupplier venueMicros;
     private final long contractsLimit;
     private final Map<Kind, Group> current = new HashMap<>();
     private final Map<Kind, Long> askedNs = new HashMap<>();
 
-    /** The groups whose triggering has been asked for, oldest first, and whether the venue has confirmed it. */
-    private final Map<String, Boolean> triggered = new LinkedHashMap<>();
+    /** The groups whose triggering has been asked for or heard of, oldest first. */
+    private final Map<String, Trigger> triggered = new LinkedHashMap<>();
 
     private boolean everRead;
 
     private record Kind(int exchange, boolean rests) {}
+
+    /** @param notBeforeMicros on the venue's clock, or 0 if this session did not cause it, since Kalshi gives no time */
+    private record Trigger(long notBeforeMicros, boolean confirmed) {}
 
     /** One that this session has made. */
     private static final class Group {
@@ -78,7 +86,8 @@ final class OrderGroups {
         }
     }
 
-    OrderGroups(Loop loop, String session, RestPool writes, RestPool reads) {
+    OrderGroups(Loop loop, String session, RestPool writes, RestPool reads, LongSupplier venueMicros) {
+        this.venueMicros = venueMicros;
         this.loop = loop;
         this.writes = writes;
         this.reads = reads;
@@ -185,15 +194,17 @@ final class OrderGroups {
         }
     }
 
-    /** Whether the group's orders may have been cancelled by its triggering. */
-    boolean wasTriggered(String groupId) {
-        return triggered.containsKey(groupId);
+    /** Whether the triggering of its group may be what ended the order. */
+    boolean mayHaveCancelled(KalshiOrder order) {
+        Trigger trigger = triggered.get(order.group());
+        return trigger != null && (order.updatedMicros() == 0 || order.updatedMicros() >= trigger.notBeforeMicros);
     }
 
     /** Whether the venue has confirmed that the child can no longer enter. */
     boolean shutsOut(VenueOrder child) {
         Fence fence = Fence.of(child);
-        return fence != null && triggered.getOrDefault(fence.id, false);
+        Trigger trigger = fence == null ? null : triggered.get(fence.id);
+        return trigger != null && trigger.confirmed;
     }
 
     void shutOut(VenueOrder child) {
@@ -209,8 +220,13 @@ final class OrderGroups {
         }
     }
 
+    /** One that is not confirmed is this session's own request. It is the group's first, unless the groups have yet to be read. */
     private void noteTriggered(String groupId, boolean confirmed) {
-        triggered.merge(groupId, confirmed, Boolean::logicalOr);
+        long notBeforeMicros = !confirmed && everRead ? venueMicros.getAsLong() - SKEW_MICROS : 0;
+        triggered.merge(
+                groupId,
+                new Trigger(notBeforeMicros, confirmed),
+                (first, next) -> new Trigger(first.notBeforeMicros, first.confirmed || confirmed));
         if (triggered.size() > TRIGGERED_KEPT) {
             triggered.remove(triggered.keySet().iterator().next());
         }

@@ -65,7 +65,7 @@ final class OrderNews {
 
     private String reason(KalshiOrder order, KnownChildren.Known child) {
         if (order.reason().equals(VenueReport.Found.UNEXPLAINED)
-                && (child.cancelSent || groups.wasTriggered(order.group()))) {
+                && (child.cancelSent || groups.mayHaveCancelled(order))) {
             return child.cancelSent ? VenueReport.Found.REQUESTED : OrderRefusals.FENCED;
         }
         return order.reason();

@@ -55,8 +55,6 @@ final class OrderQueries {
     }
 
     void ask(VenueOrder child, long madeMicros, long queryId, long afterSize) {
-        long askedMicros = reads.asOfMicros();
-        boolean fenced = groups.shutsOut(child);
         KnownChildren.Known known = madeAt(child, madeMicros);
         // Reads may be failing too, and this session would have heard of its own child by now.
         if (known.sentHere
@@ -66,7 +64,13 @@ final class OrderQueries {
             groups.shutOut(child);
         }
         Consumer<RestAnswer> failed = answer -> unclear(child, OrderRefusals.trouble(answer));
-        search.find(known, child.symbol(), failed, (json, asOfMicros) -> {
+        reads.onceLagIsKnown(failed, () -> read(child, madeMicros, queryId, afterSize, failed));
+    }
+
+    private void read(VenueOrder child, long madeMicros, long queryId, long afterSize, Consumer<RestAnswer> failed) {
+        long askedMicros = reads.asOfMicros();
+        boolean fenced = groups.shutsOut(child);
+        search.find(children.of(child.childId()), child.symbol(), failed, (json, asOfMicros) -> {
             KalshiOrder order = news.read(json);
             if (json.isMissingNode()) {
                 if (asOfMicros - madeMicros > MISSING_MICROS && children.of(child.childId()).orderId == null) {
