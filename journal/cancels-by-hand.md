@@ -16,7 +16,7 @@ A wrong "by hand" is the worse mistake, since the desk then trades on after a re
 | The same, and they must stay in touch for another second | Kept. A router that is cut off seems in touch for up to 800 ms. In the simulator, all 72 pulls that began within 400 ms of a cut, by a router that then died, passed for clicks. The API takes a pull that soon only if some shard already had no leader. The order still ends at once, and the desk stops a second later. |
 
 **What still stops the desk.** A cancel by hand while a router is down, or has just come back, if the leader's connection cannot vouch for it either.
-That router may have pulled. The second look at the routers is only in the leader's memory, so a change of leader within that second skips it.
+That router may have pulled. The log holds the doubt for that second, so [a new leader takes the second look](bugs/d4-pull-passes-for-a-cancel-by-hand.md).
 
 **A child that is made smaller by hand** at first quarantined its venue once it filled, or stopped the desk if its order was older than the last start with no witness.
 It now ends only its order. The proof is simpler: no pull reduces a child, and the first list after a start shows every reduction that the log has lost.

@@ -1,6 +1,6 @@
 # Leads on pulls, routers and disks
 
-All were only read, and none was run.
+A lead was only read, unless its line says that it was run.
 
 | Lead | Outcome |
 |---|---|
@@ -10,7 +10,7 @@ All were only read, and none was run.
 | The puller is a spare that first ran in the outage | A limit. No other router knows that it ran. |
 | The runbook overstates what rules out a pull | Corrected. |
 | `rescue.key` "stops the shards that are back" | Corrected: it stops those with a leader. The rest is open (`OneShardAwayTest`). |
-| D4: a pull passes for a cancel by hand if the leader changes within a second | Open, with no test. `CancelsByHand` still keeps its doubt in a timer, and should log it. |
+| D4: a pull passes for a cancel by hand if the leader changes within a second | Ran it. [Fixed](../bugs/d4-pull-passes-for-a-cancel-by-hand.md). |
 | D14: a cancel by hand stops the desk while a router is down | No fault: it looks just like that router's pull. |
 | A router that is added while another is down is not in the logged seats | Still so, and not tried. Seats are logged only when all are in touch. |
 | With five replicas, a stale deposit overwrites a newer witness | Not tried. `ReplicaStart.witnessReturned` still ignores the witness that the replica already has. |

@@ -75,6 +75,10 @@ public interface History {
     /** Whether the order is from before a restart, and may have a past at this venue that the log lacks. */
     boolean awaits(Order order, String venue);
 
+    /** See {@link HistoryState#doubtedCancel}. */
+    @Nullable
+    DoubtedCancel doubtedCancel();
+
     List<PossiblePull> possiblePulls();
 
     /** See {@link HistoryState#routers}. */

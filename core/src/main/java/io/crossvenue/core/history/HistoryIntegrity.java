@@ -55,6 +55,7 @@ public final class HistoryIntegrity implements History {
     private long unnamedMicros;
     private List<PossiblePull> possiblePulls;
     private List<RouterSeat> routers;
+    private @Nullable DoubtedCancel doubtedCancel;
 
     /** The rest of the ledger. */
     public interface Owner {
@@ -91,6 +92,7 @@ public final class HistoryIntegrity implements History {
         unnamedMicros = state.unnamedMicros();
         possiblePulls = state.possiblePulls();
         routers = state.routers();
+        doubtedCancel = state.doubtedCancel();
         state.cancels().forEach(this::remember);
     }
 
@@ -111,7 +113,8 @@ public final class HistoryIntegrity implements History {
                 unnamedMicros,
                 possiblePulls,
                 routers,
-                lostFills);
+                lostFills,
+                doubtedCancel);
     }
 
     @Override
@@ -193,6 +196,11 @@ public final class HistoryIntegrity implements History {
     @Override
     public boolean awaits(Order order, String venue) {
         return order.number() <= restart.ordersThrough() && restart.unchecked().contains(venue);
+    }
+
+    @Override
+    public @Nullable DoubtedCancel doubtedCancel() {
+        return doubtedCancel;
     }
 
     @Override
@@ -456,6 +464,11 @@ public final class HistoryIntegrity implements History {
                         + " and this clears once that router is back. Otherwise a backup was restored,"
                         + " or somebody cancelled it at the venue while the leader could not see that. ",
                 atMicros);
+        return true;
+    }
+
+    public boolean doubtCancel(@Nullable DoubtedCancel cancel) {
+        doubtedCancel = cancel;
         return true;
     }
 

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param possiblePulls those that orders may wait for, oldest first
  * @param routers the data folders that were in use when all routers were last in touch
  * @param lostFills as {@code forgotten}, with each {@link LostFills#mark} for a tag
+ * @param doubtedCancel the latest one, until a leader has judged it
  */
 public record HistoryState(
         long beganMicros,
@@ -43,7 +44,8 @@ public record HistoryState(
         long unnamedMicros,
         List<PossiblePull> possiblePulls,
         List<RouterSeat> routers,
-        List<Long> lostFills) {
+        List<Long> lostFills,
+        @Nullable DoubtedCancel doubtedCancel) {
     public static final HistoryState NONE = new HistoryState(
             0,
             0,
@@ -60,7 +62,8 @@ public record HistoryState(
             0,
             List.of(),
             List.of(),
-            List.of());
+            List.of(),
+            null);
 
     public HistoryState {
         lostFills = Objects.requireNonNullElse(lostFills, List.of());

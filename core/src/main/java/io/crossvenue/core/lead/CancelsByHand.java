@@ -2,6 +2,7 @@ package io.crossvenue.core.lead;
 
 import io.crossvenue.core.Time;
 import io.crossvenue.core.gateway.Gateway;
+import io.crossvenue.core.history.DoubtedCancel;
 import io.crossvenue.core.history.History;
 import io.crossvenue.core.lead.jobs.Proposals;
 import io.crossvenue.core.ledger.HistoryCommand;
@@ -62,16 +63,30 @@ final class CancelsByHand {
     /** For a cancel that this {@link #explains}. */
     void cancelled(Order order, Child child, boolean pushed) {
         if (!gateways.apply(child.venue()).endedUnderOurLogon(child.id(), pushed)) {
-            stopDeskUnlessRoutersStayInTouch(child);
+            DoubtedCancel cancel = new DoubtedCancel(child.venue(), child.id(), time.wallMicros());
+            proposals.propose(new HistoryCommand.DoubtCancel(cancel));
+            stopDeskUnlessRoutersStayInTouch(cancel);
         }
         stop(order, child, "cancelled");
     }
 
+    /** Takes over an earlier leader's doubt. */
+    void start() {
+        DoubtedCancel cancel = proposals.ledger().history().doubtedCancel();
+        if (cancel != null) {
+            stopDeskUnlessRoutersStayInTouch(cancel);
+        }
+    }
+
     /** A router that has just been cut off still seems in touch, and may have pulled already. */
-    private void stopDeskUnlessRoutersStayInTouch(Child child) {
+    private void stopDeskUnlessRoutersStayInTouch(DoubtedCancel cancel) {
         time.after(SILENCE_SHOWS_NS, () -> {
-            if (allRoutersInTouchForNs.getAsLong() < SILENCE_SHOWS_NS) {
-                proposals.propose(new HistoryCommand.UnloggedCancel(child.venue(), child.id()));
+            long ageNs = (time.wallMicros() - cancel.atMicros()) * 1_000;
+            if (allRoutersInTouchForNs.getAsLong() < Math.max(SILENCE_SHOWS_NS, ageNs)) {
+                proposals.propose(new HistoryCommand.UnloggedCancel(cancel.venue(), cancel.childId()));
+            }
+            if (cancel.equals(proposals.ledger().history().doubtedCancel())) {
+                proposals.propose(new HistoryCommand.DoubtCancel(null));
             }
         });
     }

@@ -74,6 +74,7 @@ public final class Leader {
     private final Tactics tactics;
     private final LeaderListener listener;
     private final Proposals proposals;
+    private final CancelsByHand byHand;
     private final CancelLog cancels;
     final Liquidity liquidity;
     private final Admission admission;
@@ -122,7 +123,7 @@ public final class Leader {
         this.tactics = tactics;
         this.listener = listener;
         proposals = new Proposals(committed, time, listener::entryWanted, listener.failures());
-        CancelsByHand byHand = new CancelsByHand(proposals, this::gateway, time, listener::allRoutersInTouchForNs);
+        byHand = new CancelsByHand(proposals, this::gateway, time, listener::allRoutersInTouchForNs);
         cancels = new CancelLog(committed, proposals, time, byHand, send -> {
             listener.hurry();
             listener.whenCommitted(send);
@@ -163,6 +164,7 @@ public final class Leader {
         prepared.quietByVenue().forEach((venue, quiet) -> gateway(venue).inherit(quiet));
         List<Stray> strays = List.copyOf(ahead().followUps().strays().values());
         strays.forEach(strayPrices::follow);
+        byHand.start();
         toInherit = open.iterator();
         toWatch = open.iterator();
         inheritMore();

@@ -1,5 +1,6 @@
 package io.crossvenue.core.ledger;
 
+import io.crossvenue.core.history.DoubtedCancel;
 import io.crossvenue.core.history.HistoryIntegrity;
 import io.crossvenue.core.history.LostFills;
 import io.crossvenue.core.history.PossiblePull;
@@ -97,6 +98,14 @@ public sealed interface HistoryCommand extends Command {
         @Override
         public boolean applyTo(Ledger ledger, long atMicros) {
             return ledger.integrity().unlogged(venue, childId, atMicros);
+        }
+    }
+
+    /** The cancel replaces any earlier one. It is null once the latest has been judged. */
+    record DoubtCancel(@Nullable DoubtedCancel cancel) implements HistoryCommand {
+        @Override
+        public boolean applyTo(Ledger ledger, long atMicros) {
+            return ledger.integrity().doubtCancel(cancel);
         }
     }
 

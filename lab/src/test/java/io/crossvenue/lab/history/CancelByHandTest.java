@@ -6,9 +6,11 @@ import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.lead.ShardHealth;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.venue.config.VenueEvent;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Somebody cancels a child on the venue's own site, and the desk trades on. A pull beside a working leader still stops it. */
 class CancelByHandTest {
@@ -69,5 +71,53 @@ class CancelByHandTest {
         routers.runFor(15_000);
 
         assertThat(routers.ask(front -> front.health(0)).lostHistory()).contains("admin pull");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"handover", "restart"})
+    void soItDoesIfTheLeaderChangesJustAfterItTookThePullForACancelByHand(String change) {
+        Routers routers = Routers.trading(1);
+        routers.runFor(3_000);
+        routers.rest("resting");
+        Routers.Node cutOff = routers.follower();
+        Routers.Node leader = routers.leader();
+        routers.partition(cutOff);
+        routers.result(cutOff.router.pull("ops"));
+        awaitAlertOfACancelByHand(routers, leader);
+        cutOff.machine.powerOff();
+
+        if (change.equals("handover")) {
+            leader.router.handOver();
+        } else {
+            leader.host.kill();
+            leader.start();
+        }
+        routers.runFor(15_000);
+
+        assertThat(routers.ask(front -> front.health(0)).lostHistory()).contains("admin pull");
+    }
+
+    @Test
+    void aHandoverJustAfterACancelByHandStopsNothingAndNorDoesALaterFailover() {
+        Routers routers = Routers.trading(1);
+        routers.runFor(3_000);
+        routers.rest("resting");
+        Routers.Node leader = routers.leader();
+        routers.play(new VenueEvent.Cut(0.2));
+        routers.play(new VenueEvent.CancelByHand(null));
+        awaitAlertOfACancelByHand(routers, leader);
+
+        leader.router.handOver();
+        routers.runFor(3_000);
+        routers.leader().host.kill();
+        routers.runFor(5_000);
+
+        assertThat(routers.ask(front -> front.health(0)).lostHistory()).isEmpty();
+        assertThat(routers.trade("after", 100).filled()).isEqualTo(100_00);
+    }
+
+    private static void awaitAlertOfACancelByHand(Routers routers, Routers.Node leader) {
+        routers.await(() -> routers.result(leader.send(front -> front.health(0))).alerts().stream()
+                .anyMatch(alert -> alert.text().contains("somebody other than the router")));
     }
 }
