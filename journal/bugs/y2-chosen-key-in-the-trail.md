@@ -10,7 +10,7 @@
 
 The first fix tried only whole words, joined to up to seven before them. Model-run testers got keys past it three times: with a bar or an apostrophe, with many separators, and inside a longer word. Trying every part replaced those rules.
 
-**What stays.** A text gets 16,384 tries and 20 for each character, so that no caller can [blank the trail](y6-trader-blanks-the-trail.md). A word that needs more is hidden untried. No hash finds a part of a key, unless a caller has used that key at this router. A FIX reject can quote such a part: the first 64 characters of a longer key.
+**What stays.** A text gets 16,384 tries and 20 for each character, so that no caller can [blank the trail](y6-trader-blanks-the-trail.md). A word that needs more is hidden untried. No hash finds a part of a key, unless a caller has used that key at this router. So the trail [keeps no text that was cut](parts-of-keys-in-the-trail.md).
 
 **Cost.** On the trail's own thread, a submit took this much CPU to scrub, in one run of 3,000 on a busy machine:
 

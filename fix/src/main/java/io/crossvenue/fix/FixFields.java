@@ -71,6 +71,12 @@ public final class FixFields {
         return index[3 * position];
     }
 
+    /** The whole value, however long, read as UTF-8. */
+    public String valueAt(int position) {
+        int start = index[3 * position + 1];
+        return new String(bytes, start, index[3 * position + 2] - start, StandardCharsets.UTF_8);
+    }
+
     /** The message's type, or 0 for one whose name has several characters. */
     public char type() {
         int at = find(Tag.MSG_TYPE);

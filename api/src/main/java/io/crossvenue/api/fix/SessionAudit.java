@@ -2,11 +2,15 @@ package io.crossvenue.api.fix;
 
 import io.crossvenue.api.ApiThread;
 import io.crossvenue.api.audit.AuditEntry;
+import io.crossvenue.api.fix.session.AcceptorSession;
 import io.crossvenue.fix.FixFields;
 import io.crossvenue.fix.Tag;
 import io.crossvenue.router.front.Front;
 import java.nio.charset.StandardCharsets;
 import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Puts one FIX connection's changes in the audit trail, and from the first of them on, the messages that may answer one. */
 final class SessionAudit {
@@ -14,6 +18,11 @@ final class SessionAudit {
     private static final String ANSWERS = "389jr";
     private static final int NEW_PASSWORD = 925;
     private static final Set<Integer> SECRET = Set.of(Tag.PASSWORD, NEW_PASSWORD, Tag.RAW_DATA);
+    private static final Pattern TEXT = Pattern.compile("(?<=(?:^|\1)" + Tag.TEXT + "=)[^\1]+");
+    private static final Pattern QUOTATION = Pattern.compile("(?<!\\w)'(?:.*'|.*)", Pattern.DOTALL);
+
+    /** A Text is cut between characters, which have up to four bytes. */
+    private static final int FULL_TEXT_BYTES = AcceptorSession.SETTINGS.fieldBytesMax() - 3;
 
     private final ApiThread apiThread;
     private final String address;
@@ -38,12 +47,7 @@ final class SessionAudit {
 
     void sent(String type, byte[] fields) {
         if (anyChange && ANSWERS.contains(type)) {
-            add(
-                    "fix-answer",
-                    fields.length,
-                    (out, scrub) -> out.text(
-                            "answer",
-                            shown(scrub.apply("35=" + type + "\1" + new String(fields, StandardCharsets.UTF_8)))));
+            add("fix-answer", fields.length, (out, scrub) -> out.text("answer", answer(type, fields, scrub)));
         }
     }
 
@@ -63,18 +67,25 @@ final class SessionAudit {
         StringBuilder text = new StringBuilder(message.length());
         for (int position = 0; position < message.size(); position++) {
             int tag = message.tagAt(position);
-            if (isFirst(message, position) && !SECRET.contains(tag)) {
-                text.append(tag).append('=').append(message.excerpt(tag)).append('\1');
+            if (!SECRET.contains(tag)) {
+                text.append(tag).append('=').append(message.valueAt(position)).append('\1');
             }
         }
         return text.toString();
     }
 
-    private static boolean isFirst(FixFields message, int position) {
-        int first = 0;
-        while (message.tagAt(first) != message.tagAt(position)) {
-            first++;
-        }
-        return first == position;
+    /**
+     * No hash finds a part of a key. A Text can have one where it quotes a part of a field, or where it was cut to fit. So it loses what
+     * it quotes, which the request's line has, and its last word if it is full.
+     */
+    private static String answer(String type, byte[] fields, UnaryOperator<String> scrub) {
+        String message = "35=" + type + "\1" + new String(fields, StandardCharsets.UTF_8);
+        boolean full = TEXT.matcher(new String(fields, StandardCharsets.ISO_8859_1))
+                .results()
+                .anyMatch(text -> text.group().length() >= FULL_TEXT_BYTES);
+        return shown(TEXT.matcher(scrub.apply(message)).replaceAll(text -> {
+            String whole = full ? text.group().substring(0, text.group().lastIndexOf(' ') + 1) + "..." : text.group();
+            return Matcher.quoteReplacement(QUOTATION.matcher(whole).replaceFirst("'...'"));
+        }));
     }
 }

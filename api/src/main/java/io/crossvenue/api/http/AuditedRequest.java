@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import io.crossvenue.api.audit.AuditEntry;
 import io.crossvenue.api.json.JsonOut;
+import io.crossvenue.api.json.Words;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
@@ -58,6 +59,8 @@ record AuditedRequest(String method, String uri, byte[] terms, HttpAnswer answer
         // A refusal may quote only the start of a key, which no hash can find.
         boolean withDetail = keepsDetail && keptUri.equals(uri) && keptBody.equals(body);
         String gist = answer.contentType().endsWith("json") ? gistOfAnswer(withDetail) : "";
+        // It may also quote a header, which is not searched.
+        gist = Words.quotesAPart(gist) ? gistOfAnswer(false) : gist;
         out.text("request", method + " " + keptUri)
                 .textIfAny("terms", keptBody)
                 .number("status", answer.status())

@@ -60,6 +60,11 @@ public final class Words {
                 + "'";
     }
 
+    /** Whether {@link #quoted} has cut a text of this message short. */
+    public static boolean quotesAPart(String message) {
+        return message.contains("...'");
+    }
+
     public static Refusal invalid(String detail) {
         return new Refusal(Refusal.Kind.INVALID, detail);
     }

@@ -95,6 +95,23 @@ class AuditedRequestTest {
     }
 
     @Test
+    void norIsOneThatQuotesItFromAHeader() throws IOException {
+        String key = CHOSEN + CHOSEN;
+        server.front
+                .change("operator", new DeskChange.AddKey("bob", Keys.hash(key)))
+                .join();
+
+        String trail =
+                trailOf(() -> assertThat(server.send(server.request("POST", "/v1/orders", OPERATOR, TestServer.ORDER)
+                                        .header(TimingHeaders.DECIDED, key))
+                                .join()
+                                .body())
+                        .contains("K2mX"));
+
+        assertThat(trail).contains("invalid").doesNotContain("K2mX");
+    }
+
+    @Test
     void aKeyThatNobodyHasUsedIsHiddenHoweverARequestSpellsIt() throws IOException {
         server.front
                 .change("operator", new DeskChange.AddKey("bob", Keys.hash(CHOSEN)))

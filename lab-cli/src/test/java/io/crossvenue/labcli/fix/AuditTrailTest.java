@@ -3,6 +3,7 @@ package io.crossvenue.labcli.fix;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crossvenue.config.Keys;
 import io.crossvenue.labcli.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,6 +18,8 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 
 @Timeout(120)
 class AuditTrailTest {
+    private static final String UNUSED_KEY = "q8ZfK2mXw7Lp4vT9'cB1nY6hJ3dS5gA0e,RuIoK2mXw7Lp4vT9cB1nY6hJ3dS5gA0eRuIo";
+
     @RegisterExtension
     static final TestCluster CLUSTER = new TestCluster();
 
@@ -48,10 +51,17 @@ class AuditTrailTest {
                 .asText();
         assertThatThrownBy(() -> CLUSTER.call(0, "DELETE", "/v1/orders", "a-wrong-key-of-some-length", null))
                 .hasMessageContaining("401");
+        CLUSTER.call(0, "POST", "/v1/admin/traders/T1/keys", operator, Map.of("keyHash", Keys.hash(UNUSED_KEY)));
         int port = CLUSTER.info().routers().get(0).fixPort();
         try (QuickFixClient engine = new QuickFixClient("T1", issued, port, port, "")) {
             engine.send("35=D|11=typo|55=CO|54=1|38=5|40=2|44=0.2|59=1|60=20270101-00:00:00");
             awaitLine("fix-answer", "11=typo", "39=8");
+            // A reject quotes these: the first up to its comma, and the second as far as its Text has room.
+            String terms = "|54=1|38=5|40=2|44=0.2|59=1|60=20270101-00:00:00";
+            engine.send("35=D|11=split|55=C0|100=" + UNUSED_KEY + terms);
+            engine.send("35=D|11=cut|55=" + "x ".repeat(90) + UNUSED_KEY + terms);
+            awaitLine("fix-answer", "11=split", "unknown venue");
+            awaitLine("fix-answer", "11=cut", "unknown contract");
         }
 
         awaitLine(
@@ -69,7 +79,7 @@ class AuditTrailTest {
         awaitLine("/T1/keys", "\"status\":201");
         awaitLine("fix-request", "\"trader\":\"T1\"", "127.0.0.1:", "35=D", "55=CO");
         assertThat(String.join("", lines()))
-                .doesNotContain(issued, operator, CLUSTER.key(0), "a-wrong-key", "GET ", "\"gap\"");
+                .doesNotContain(issued, operator, CLUSTER.key(0), "a-wrong-key", "K2mX", "GET ", "\"gap\"");
 
         CLUSTER.kill(0);
         CLUSTER.restart(0);
