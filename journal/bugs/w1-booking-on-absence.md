@@ -15,6 +15,6 @@ Nothing is booked from a record that is wrong about a fill which the desk has, o
 That takes 16 bytes for each of up to 250,000 children, and a second read. Lists have no prices, so those are still the record's. A child that no list has shown to this release is booked by hand.
 
 **A record from before a bust** was still believed, since a venue's list counts busted fills. A model-run tester saw that once. Leaders read each venue's corrections from the backup's place on, and dropped those of lost children.
-A shard now stores one more fingerprint for such a child, and `--book` leaves its fills. An alert names the child, since the correction may follow the booking. The corrections are read about 2 s after an election, so a booking before then gets only the alert.
+A shard now stores one more fingerprint for such a child, and `--book` leaves its fills. An alert names the child, since the correction may follow the booking. [The check waits](lost-fill-checked-before-the-corrections.md) until its leader has read them.
 
 **Test.** `BookingLostFillsTest` tries every state of a child with every fault in the file. `FinishedOrdersTest` and `LostHistoryTest` check the two codes, and the latter busts and reprices a lost fill.

@@ -29,7 +29,10 @@
 | A lost fill that is dated under ten minutes ahead passes `reconcile` | No fault. It is after the span that the report states, and a later run finds it. Read. |
 | An unused amendment id is refused after 10,000 irregular ones | [A limit of bounded memory](../bugs/unused-amend-id-refused.md). Not tried. |
 | A flooded shard answers 410 for the undated repeat of a removed order | [It cannot be told from a new order](../bugs/flood-denies-a-removed-order.md). Not tried. |
-| A plain cursor gets no gap if the lost order had no child | Not tried. |
+| A plain cursor gets no gap if the lost order had no child | [Open](../bugs/plain-cursor-and-an-unseen-loss.md) (`StreamGapTest`). It skips nothing that the cluster still has. Run. |
+| Fills stay unbooked after a venue's `sizeStep` is raised | [Fixed](../bugs/raised-size-step.md). Run. |
+| `--book` comes before the corrections have been read | [Fixed](../bugs/lost-fill-checked-before-the-corrections.md). Run. |
+| `reconcile` reports false differences for a removed listing | [Fixed](../bugs/reconcile-after-a-listing-is-removed.md) if the span has a fill of it. Run. |
 | A wiped replica brings back removed orders | Not tried. |
 | A bust or a new price was missing from 8 of 664 exports | Not tried. |
 | `--book` gives a fill to the contract that has since taken its symbol, or cannot book one whose contract has retired | Not tried. |

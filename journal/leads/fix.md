@@ -21,7 +21,9 @@
 | A live engine loses its lease on a router that stalls | [Already fixed](../bugs/t8-stalls-cost-an-engine-its-lease.md). Ran `BotSessionTest`. |
 | A refused request's ClOrdID gets OrdStatus 8 once its order has ended | Not tried. The manual says so, and to ask by OrderID. |
 | Under overload: silent streams, slow cancels, and leases that lapse 2 to 7 s late | Not tried. |
-| Python's `finished` never returns for another trader's order | Not tried. By reading it is still so, since the client follows only its own trader's stream. |
+| Python's `finished` never returns for another trader's order | [Fixed](../bugs/python-and-another-traders-order.md). Ran. |
+| After a restore, Python's `ToldVersions` hides an order's later states | [Fixed](../bugs/python-hides-a-restored-state.md). Ran. |
+| `Leases.remove` leaves a lease's silence | [Fixed](../bugs/lapsed-lease-leaves-its-silence.md). Ran. |
 | An operator may amend a trader's order upwards | Not tried over HTTP. Read: over FIX an operator acts only as a trader. |
 | A session was logged out while a shard was down for all | Did not reproduce in `SessionTest`. Not tried on real processes. |
 | A stock engine's replacement got "amendId is that of an old amendment" | Not tried. |

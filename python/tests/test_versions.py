@@ -9,7 +9,7 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
-from crossvenue import Client, CrossvenueError, Order, Refused, StandingOrder
+from crossvenue import Client, CrossvenueError, Order, Refused, StandingOrder, StreamGap
 from crossvenue.models import Json
 from crossvenue.versions import FINISHED_MAX
 
@@ -29,6 +29,7 @@ class Router:
         self.programs_own: asyncio.Queue[web.WebSocketResponse] = asyncio.Queue()
         self.submits = 0
         self.restored = False
+        self.bobs: list[tuple[str, int]] = []
 
     async def answer(self, request: web.BaseRequest) -> web.StreamResponse:
         if request.path == "/v1/stream":
@@ -44,6 +45,10 @@ class Router:
             return web.json_response(state("old", "working", 1))
         if self.restored and request.path == "/v1/orders/old":
             return web.json_response({"code": "lost", "lost": True}, status=504)
+        if request.path == "/v1/me":
+            return web.json_response({"name": "ann"})
+        if request.path == "/v1/orders/bobs":
+            return web.json_response(state("bobs", *self.bobs.pop(0)) | {"trader": "bob"})
         if request.path == "/v1/orders/amended":
             return web.json_response(state("amended", "working", 2 if self.restored else 7))
         if request.path == "/v1/orders/old":
@@ -159,5 +164,47 @@ def test_after_a_gap_a_lost_quote_is_sent_again_and_an_amended_order_goes_back()
             await router.clients_own.get()
             await client.order("amended")
             assert client.latest(amended).version == 2
+
+    asyncio.run(trade())
+
+
+def test_a_stream_tells_the_state_to_which_a_restore_took_an_order_back() -> None:
+    async def trade() -> None:
+        async with connected() as (router, client):
+            stream = client.order_stream()
+            orders = aiter(stream)
+            first = asyncio.ensure_future(anext(orders))
+            socket = await router.programs_own.get()
+            for message in state("amended", "working", 7), state("same", "filled", 1):
+                await socket.send_json(message)
+            assert [(await first).version, (await anext(orders)).version] == [7, 1]
+
+            router.restored = True
+            await socket.send_json({"gap": True, "shard": 0, "cursor": "1"})
+            with pytest.raises(StreamGap):
+                await anext(orders)
+
+            orders = aiter(stream)
+            first = asyncio.ensure_future(anext(orders))
+            await router.clients_own.get()  # A stream that resumes comes after the client's own.
+            socket = await router.clients_own.get()
+            for name, version in ("same", 1), ("amended", 2), ("amended", 2), ("amended", 3), ("last", 9):
+                await socket.send_json(state(name, "working" if name == "amended" else "filled", version))
+            told = [await first]
+            while told[-1].id != "last":
+                told.append(await anext(orders))
+            assert [order.version for order in told] == [2, 3, 9]
+
+    asyncio.run(trade())
+
+
+def test_another_traders_order_is_asked_about_since_no_stream_tells_of_it() -> None:
+    async def trade() -> None:
+        async with connected() as (router, client):
+            router.bobs = [("working", 1), ("working", 2), ("working", 3), ("filled", 4)]
+            order = await client.order("bobs")
+
+            assert (await client.current(order)).version == 2
+            assert (await client.finished(order)).status == "filled"
 
     asyncio.run(trade())

@@ -73,7 +73,7 @@ class Client:
         self._repeater = Repeater(self._routers)
         try:
             await self._routers.find(self._patience)
-            await self.get("/v1/me")
+            self._trader = (await self.get("/v1/me")).get("name")
             # An order that ended before the stream had a place could go unheard.
             self._stream = self.order_stream(await first_cursor(self._routers, self._patience))
         except BaseException:
@@ -161,13 +161,18 @@ class Client:
         return self._newest.merge(order, from_router=False)
 
     async def current(self, order: Order) -> Order:
-        """As `latest`, but it asks a router while the client's own stream is broken or behind."""
+        """As `latest`, but it asks a router while the client's own stream is broken, behind or not this order's."""
         order = self.latest(order)
-        return order if order.final or self._stream.live else await self.order(order.id)
+        return order if order.final or (self._stream.live and self._is_own(order)) else await self.order(order.id)
 
     async def finished(self, order: Order) -> Order:
         """Waits until the order is final. It raises `OutcomeUnknown` if the client may no longer read it."""
         try:
+            while not self._is_own(order):
+                order = await self.current(order)
+                if order.final:
+                    break
+                await asyncio.sleep(1)
             return await self._newest.finished(order)
         except Refused as error:
             if error.status == 404:
@@ -233,6 +238,10 @@ class Client:
         except Refused as refusal:
             return refusal.status != 404
         return True
+
+    def _is_own(self, order: Order) -> bool:
+        """An operator or an auditor can read other traders' orders, of which the client's own stream tells nothing."""
+        return bool(order.raw.get("trader", self._trader) == self._trader)
 
     def _read(self, raw: Json) -> Order:
         return self._newest.merge(Order.read(raw))

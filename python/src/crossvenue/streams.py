@@ -64,7 +64,7 @@ async def first_cursor(routers: Routers, patience: float) -> str:
 
 
 class OrderStream:
-    """Your orders as they change. An order may skip states, and never comes twice in one state or goes back."""
+    """Your orders as they change. An order may skip states, never repeats one, and goes back only after a gap."""
 
     def __init__(self, routers: Routers, newest: NewestOrders, path: str, cursor: str) -> None:
         self.cursor = cursor
@@ -97,6 +97,7 @@ class OrderStream:
                 elif "gap" in message and message["shard"] not in self._raised_gaps:
                     self._raised_gaps.add(message["shard"])
                     self._newest.doubt_open()
+                    self._told.doubt_all()
                     raise StreamGap(message["shard"])
                 elif "live" in message:
                     self._told.catching_up = False

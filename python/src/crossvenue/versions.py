@@ -107,14 +107,21 @@ class ToldVersions:
         """A catch-up that is cut short begins again, so more is remembered until one has ended."""
         self._versions: dict[str, int] = {}
         self._ended: deque[str] = deque()
+        self._doubted: set[str] = set()
+
+    def doubt_all(self) -> None:
+        """After a gap, an order's next state may have a lower version than the one that was told."""
+        self._doubted = set(self._versions)
 
     def is_news(self, order: Order) -> bool:
-        return self._versions.get(order.id, -1) < order.version
+        told = self._versions.get(order.id, -1)
+        return told != order.version if order.id in self._doubted else told < order.version
 
     def note(self, told: Order, received: Order) -> None:
         """`told` may be ahead of the stream, whose older copies keep coming until one that it `received` is final."""
         if self.is_news(told):
             self._versions[told.id] = told.version
+            self._doubted.discard(told.id)
         if received.final:
             self._ended.append(told.id)
         while len(self._ended) > (self.CATCH_UP_MAX if self.catching_up else FINISHED_MAX):

@@ -26,13 +26,13 @@ import org.junit.jupiter.params.provider.MethodSource;
 class ReconcileTest {
     /** The desk bought YES where alder lists NO, and heard of it 13 s late. Two fills were corrected since. */
     private static final String EXPORT = """
-            time,venueAt,kind,execId,price,size,fee,childId,venue,symbol,outcome,side,venueOutcome
-            2030-01-31T00:00:12Z,2030-01-30T23:59:59Z,fill,e1,0.70,5,0.10,K-1,alder,'-DRY,yes,buy,no
-            2030-01-31T00:00:12Z,2030-01-31T00:00:01Z,late-fill,e2,0.70,8,0.20,K-1,alder,'-DRY,yes,buy,no
-            2030-01-31T00:00:12Z,2030-01-31T00:00:02Z,bust,e1,0.70,-5,-0.10,K-1,alder,'-DRY,yes,buy,no
-            2030-01-31T00:00:12Z,2030-01-31T00:00:03Z,price,e2,0.70,-8,-0.20,K-1,alder,'-DRY,yes,buy,no
-            2030-01-31T00:00:12Z,2030-01-31T00:00:03Z,price,e2,0.69,8,0.21,K-1,alder,'-DRY,yes,buy,no
-            2030-02-01T00:00:00Z,,fill,b1,0.50,1,0.00,L-1,birch,WET,yes,buy,yes
+            time,venueAt,kind,execId,price,size,fee,childId,venue,symbol,outcome,side,venueOutcome,contract
+            2030-01-31T00:00:12Z,2030-01-30T23:59:59Z,fill,e1,0.70,5,0.10,K-1,alder,'-DRY,yes,buy,no,RAIN
+            2030-01-31T00:00:12Z,2030-01-31T00:00:01Z,late-fill,e2,0.70,8,0.20,K-1,alder,'-DRY,yes,buy,no,RAIN
+            2030-01-31T00:00:12Z,2030-01-31T00:00:02Z,bust,e1,0.70,-5,-0.10,K-1,alder,'-DRY,yes,buy,no,RAIN
+            2030-01-31T00:00:12Z,2030-01-31T00:00:03Z,price,e2,0.70,-8,-0.20,K-1,alder,'-DRY,yes,buy,no,RAIN
+            2030-01-31T00:00:12Z,2030-01-31T00:00:03Z,price,e2,0.69,8,0.21,K-1,alder,'-DRY,yes,buy,no,RAIN
+            2030-02-01T00:00:00Z,,fill,b1,0.50,1,0.00,L-1,birch,WET,yes,buy,yes,RAIN
             """;
 
     private static final String RECORD = """
@@ -218,6 +218,19 @@ class ReconcileTest {
                 "--to 2030-02-01",
                 Files.writeString(folder.resolve("alder.jsonl"), RECORD + position.formatted(alder)),
                 Files.writeString(folder.resolve("birch.jsonl"), position.formatted(birch)));
+
+        assertThat(run.exit()).as(run.toString()).isEqualTo(exit);
+    }
+
+    /** Alder's -DRY was RAIN's NO, so the desk's 8 are a short position there. */
+    @ParameterizedTest
+    @CsvSource({"-8, 0", "8, 1", "0, 1"})
+    void aPositionIsComparedAfterItsListingWasRemoved(int stated, int exit) throws IOException {
+        router.contracts = "{'name':'RAIN','listings':[{'venue':'birch','symbol':'WET'}]}";
+        router.positions = "{'contract':'RAIN','size':8,'byVenue':{'alder':8}}";
+        String position = "{\"event\":\"position\",\"contract\":\"-DRY\",\"size\":" + stated + "}";
+
+        CommandRun run = reconcile(RECORD + position, "--to 2030-02-01");
 
         assertThat(run.exit()).as(run.toString()).isEqualTo(exit);
     }

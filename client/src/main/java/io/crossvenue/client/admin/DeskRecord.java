@@ -10,6 +10,9 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
@@ -20,10 +23,7 @@ final class DeskRecord {
     private DeskRecord() {}
 
     static void read(Path csv, Consumer<RecordedFill> each) throws IOException {
-        try (CSVParser rows = CSVParser.parse(
-                csv,
-                StandardCharsets.UTF_8,
-                CSVFormat.RFC4180.builder().setHeader().get())) {
+        try (CSVParser rows = open(csv)) {
             for (CSVRecord row : rows) {
                 RecordedFill.Kind kind = switch (row.get("kind")) {
                     case "bust" -> RecordedFill.Kind.BUST;
@@ -38,9 +38,33 @@ final class DeskRecord {
         }
     }
 
+    /** By venue and symbol, the listing under which each last traded. */
+    static Map<List<String>, ListedContracts.Listed> listings(Path csv) throws IOException {
+        Map<List<String>, ListedContracts.Listed> listings = new HashMap<>();
+        try (CSVParser rows = open(csv)) {
+            for (CSVRecord row : rows) {
+                listings.put(
+                        List.of(row.get("venue"), FillRows.original(row.get("symbol"))),
+                        new ListedContracts.Listed(FillRows.original(row.get("contract")), venueOutcome(row)));
+            }
+        }
+        return listings;
+    }
+
+    private static CSVParser open(Path csv) throws IOException {
+        return CSVParser.parse(
+                csv,
+                StandardCharsets.UTF_8,
+                CSVFormat.RFC4180.builder().setHeader().get());
+    }
+
+    private static Outcome venueOutcome(CSVRecord row) {
+        return Words.choice("venueOutcome", row.get("venueOutcome"), Outcome.class);
+    }
+
     private static RecordedFill fill(RecordedFill.Kind kind, CSVRecord row) {
         Outcome traded = Words.choice("outcome", row.get("outcome"), Outcome.class);
-        Outcome listed = Words.choice("venueOutcome", row.get("venueOutcome"), Outcome.class);
+        Outcome listed = venueOutcome(row);
         Side side = traded.side(Words.choice("side", row.get("side"), Side.class), listed);
         int sign = kind == RecordedFill.Kind.BUST ? -1 : 1;
         boolean venuesTime = !row.get("venueAt").isEmpty();

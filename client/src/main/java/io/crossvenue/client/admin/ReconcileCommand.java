@@ -81,7 +81,7 @@ final class ReconcileCommand extends OperatorCommand {
         long toMicros = micros(to);
         LongPredicate inSpan = micros -> micros >= fromMicros && micros < toMicros;
         Set<String> unchecked = new TreeSet<>();
-        StatedPositions stated = new StatedPositions();
+        StatedPositions stated = new StatedPositions(export);
         try (Reconciliation both = new Reconciliation()) {
             DeskRecord.read(export, fill -> {
                 if (records.containsKey(fill.venue())) {

@@ -5,11 +5,14 @@ import io.crossvenue.client.ApiClient;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.money.Sizes;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 final class StatedPositions {
     /** By venue and symbol. The latest line about a symbol stands. */
     private final Map<String, Map<String, Line>> stated = new TreeMap<>();
+
+    private final Path export;
 
     /** @param atMicros null if the line has no time */
     private record Line(long size, @Nullable Long atMicros) {}
@@ -34,6 +39,11 @@ final class StatedPositions {
                     Sizes.text(atDesk),
                     Sizes.text(atVenue));
         }
+    }
+
+    /** The desk's export of fills tells whose a symbol was, once its listing has been removed. */
+    StatedPositions(Path export) {
+        this.export = export;
     }
 
     /** A record may be sorted in any way, so only their times tell which of two lines is the later. */
@@ -74,15 +84,32 @@ final class StatedPositions {
         Map<String, Map<String, Long>> theirs = new TreeMap<>();
         Stream.concat(held.keySet().stream(), others.stream())
                 .forEach(contract -> theirs.put(contract, new HashMap<>()));
+        Map<List<String>, ListedContracts.Listed> removed = removedListings(contracts);
         stated.forEach((venue, bySymbol) -> bySymbol.forEach((symbol, line) -> {
-            ListedContracts.Listed listed = contracts.find(venue, symbol);
+            ListedContracts.Listed listed = removed.getOrDefault(List.of(venue, symbol), contracts.find(venue, symbol));
             theirs.computeIfAbsent(listed == null ? "symbol " + symbol : listed.contract(), name -> new HashMap<>())
-                    .put(venue, listed == null ? line.size : listed.size(line.size));
+                    .merge(venue, listed == null ? line.size : listed.size(line.size), Long::sum);
         }));
         return theirs.entrySet().stream()
                 .flatMap(each -> pairsOf(
                         each.getKey(), held.getOrDefault(each.getKey(), ApiClient.JSON.missingNode()), each.getValue()))
                 .toList();
+    }
+
+    /** By venue and symbol, those under which something is held. The export is read again only if there may be one. */
+    private Map<List<String>, ListedContracts.Listed> removedListings(ListedContracts contracts) throws IOException {
+        Set<List<String>> unlisted = new HashSet<>();
+        stated.forEach((venue, bySymbol) -> bySymbol.forEach((symbol, line) -> {
+            if (line.size != 0 && contracts.find(venue, symbol) == null) {
+                unlisted.add(List.of(venue, symbol));
+            }
+        }));
+        if (unlisted.isEmpty()) {
+            return Map.of();
+        }
+        Map<List<String>, ListedContracts.Listed> traded = DeskRecord.listings(export);
+        traded.keySet().retainAll(unlisted);
+        return traded;
     }
 
     /**

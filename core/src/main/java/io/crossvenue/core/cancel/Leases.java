@@ -7,6 +7,7 @@ import io.crossvenue.core.order.Terms;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The leases that have not lapsed on one shard. Only the leader knows when each was last renewed, but it logs some renewals. */
@@ -17,10 +18,7 @@ public final class Leases {
     /** Each trader may hold so many, however many the others have. */
     public static final int OF_TRADER_MIN = 5;
 
-    private final Map<Lease.Id, Lease> live = new LinkedHashMap<>();
-
-    private final Map<Lease.Id, Renewal> renewals = new LinkedHashMap<>();
-    private final Map<Lease.Id, Silence> silences = new LinkedHashMap<>();
+    private final Map<Lease.Id, Entry> live = new LinkedHashMap<>();
 
     /** Leaders that inherited a lease have served for this long, and none has had a renewal. It is stored. */
     public record Silence(Lease.Id lease, long micros) {}
@@ -28,72 +26,87 @@ public final class Leases {
     /** A lease's bot was alive at this time. It is stored. */
     public record Renewal(Lease.Id lease, long micros) {}
 
+    private record Entry(
+            Lease lease,
+            @Nullable Renewal renewal,
+            @Nullable Silence silence) {
+        Entry silentFor(long micros) {
+            return new Entry(lease, renewal, new Silence(lease.id(), micros));
+        }
+    }
+
     public Leases(List<Lease> stored, List<Renewal> logged, List<Silence> unheard) {
-        stored.forEach(lease -> live.put(lease.id(), lease));
+        stored.forEach(lease -> live.put(lease.id(), new Entry(lease, null, null)));
         logged.forEach(this::note);
-        unheard.forEach(silence -> silences.put(silence.lease, silence));
+        unheard.forEach(
+                silence -> live.computeIfPresent(silence.lease, (id, entry) -> entry.silentFor(silence.micros)));
     }
 
     public List<Silence> silences() {
-        return List.copyOf(silences.values());
+        return live.values().stream()
+                .flatMap(entry -> Stream.ofNullable(entry.silence))
+                .toList();
     }
 
     public @Nullable Silence silenceOf(Lease.Id id) {
-        return silences.get(id);
+        Entry entry = live.get(id);
+        return entry == null ? null : entry.silence;
     }
 
     /** A new leader has heard from no bot. Returns whether anything has changed. */
     public boolean inherit() {
-        int before = silences.size();
-        live.keySet().forEach(id -> silences.putIfAbsent(id, new Silence(id, 0)));
-        return silences.size() > before;
+        boolean anyHeard = live.values().stream().anyMatch(entry -> entry.silence == null);
+        live.replaceAll((id, entry) -> entry.silence == null ? entry.silentFor(0) : entry);
+        return anyHeard;
     }
 
     /** Returns whether there were any. */
     public boolean lengthenSilences(long byMicros) {
-        silences.replaceAll((id, silence) -> new Silence(id, silence.micros + byMicros));
-        return !silences.isEmpty();
+        live.replaceAll(
+                (id, entry) -> entry.silence == null ? entry : entry.silentFor(entry.silence.micros + byMicros));
+        return live.values().stream().anyMatch(entry -> entry.silence != null);
     }
 
     public List<Renewal> renewals() {
-        return List.copyOf(renewals.values());
+        return live.values().stream()
+                .flatMap(entry -> Stream.ofNullable(entry.renewal))
+                .toList();
     }
 
     /** The time of its last logged renewal, or 0. */
     public long renewedMicros(Lease.Id id) {
-        Renewal last = renewals.get(id);
-        return last == null ? 0 : last.micros;
+        Entry entry = live.get(id);
+        return entry == null || entry.renewal == null ? 0 : entry.renewal.micros;
     }
 
     /** Returns whether its lease is live. */
     public boolean note(Renewal renewal) {
-        if (!live.containsKey(renewal.lease)) {
-            return false;
-        }
-        silences.remove(renewal.lease);
-        renewals.put(renewal.lease, renewal);
-        return true;
+        return live.computeIfPresent(renewal.lease, (id, entry) -> new Entry(entry.lease, renewal, null)) != null;
     }
 
     public List<Lease> all() {
-        return List.copyOf(live.values());
+        return live.values().stream().map(Entry::lease).toList();
     }
 
     public @Nullable Lease get(Lease.Id id) {
-        return live.get(id);
+        Entry entry = live.get(id);
+        return entry == null ? null : entry.lease;
     }
 
     /** Returns whether it is new, or has a new length. Throws a {@link Refusal} if there is no room for a new one. */
     public boolean put(Lease lease) {
-        if (!live.containsKey(lease.id())) {
+        Entry old = live.get(lease.id());
+        if (old == null) {
             requireRoom(lease.id().trader());
+            live.put(lease.id(), new Entry(lease, null, null));
+            return true;
         }
-        return !lease.equals(live.put(lease.id(), lease));
+        live.put(lease.id(), new Entry(lease, old.renewal, old.silence));
+        return !lease.equals(old.lease);
     }
 
     /** Returns whether it was live. */
     public boolean remove(Lease.Id id) {
-        renewals.remove(id);
         return live.remove(id) != null;
     }
 

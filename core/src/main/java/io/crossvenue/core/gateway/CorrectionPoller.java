@@ -27,6 +27,9 @@ public final class CorrectionPoller {
     /** The latest question whose answer had an impossible entry. */
     private String spoiledId = "";
 
+    /** Where this leader last found the list to end. */
+    private @Nullable String end;
+
     /** Takes the pages, and remembers where it is. */
     public interface Reader {
         String cursor();
@@ -47,8 +50,19 @@ public final class CorrectionPoller {
         pollAfter(EVERY_NS);
     }
 
+    /** Whether this leader has taken in the whole list as it lately stood, or the venue has none. */
+    public boolean caughtUp() {
+        VenueConnection session = poller.session();
+        return (session != null && !session.guarantees().reportsBusts())
+                || (reader != null && reader.cursor().equals(end));
+    }
+
     void received(CorrectionPage page) {
-        read(page, page.reports().isEmpty() ? EVERY_NS : SOON_NS);
+        boolean last = page.reports().isEmpty();
+        read(page, () -> {
+            end = last ? page.cursor() : null;
+            pollAfter(last ? EVERY_NS : SOON_NS);
+        });
     }
 
     /**
@@ -63,15 +77,15 @@ public final class CorrectionPoller {
             received(page);
         } else {
             spoiledId = requestId;
-            read(new CorrectionPage(requestId, page.atMicros(), page.reports(), askedAfter), EVERY_NS);
+            read(new CorrectionPage(requestId, page.atMicros(), page.reports(), askedAfter), () -> pollAfter(EVERY_NS));
         }
     }
 
-    private void read(CorrectionPage page, long nextAfterNs) {
+    private void read(CorrectionPage page, Runnable done) {
         if (reader != null
                 && page.requestId().equals(requestId)
                 && reader.cursor().equals(askedAfter)) {
-            reader.read(page, () -> pollAfter(nextAfterNs));
+            reader.read(page, done);
         }
     }
 

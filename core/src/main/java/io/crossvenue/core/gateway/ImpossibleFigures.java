@@ -22,6 +22,11 @@ public final class ImpossibleFigures {
         }
     }
 
+    /** Such a size is booked, since it has traded. But the worst fill of every child was reckoned by the desk's step. */
+    public void offStep(String childId) {
+        listener.untrustworthy(venue, childId, "reported a size that is no multiple of its sizeStep");
+    }
+
     /** The page is what is left without its impossible entries, of which one was about this child. */
     public void inCorrections(String childId, CorrectionPage rest) {
         corrections.receivedInPart(rest); // First, since it looks at whether the last quarantine was lifted.

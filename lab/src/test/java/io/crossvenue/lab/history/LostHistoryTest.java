@@ -27,6 +27,7 @@ import io.crossvenue.venue.config.VenueEvent;
 import io.crossvenue.virtual.Storage;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -34,6 +35,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** The venues remember children that a cluster has forgotten, so no id may be given out again, and no submit taken again. */
 class LostHistoryTest {
@@ -96,6 +98,28 @@ class LostHistoryTest {
         assertThat(routers.ask(front -> front.health(0)).alerts())
                 .filteredOn(alert -> alert.text().contains("has been corrected"))
                 .hasSize(1);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"BUST", "PRICE_CORRECTION"})
+    void norDoTheyPassBeforeTheCorrectionsHaveBeenRead(Fault correction) {
+        routers.trade("kept", 7);
+        List<Storage.Image> backups = backUp();
+        Faults late = new ObjectMapper().convertValue(Map.of("lateMs", List.of(100, 100)), Faults.class);
+        routers.play(new VenueEvent.SetFaults(late.with(correction, 1), 1.0));
+        String lost = routers.trade("forgotten", 7).children().get(0).id();
+        routers.runFor(1_000);
+        restore(backups);
+        LostFills exported = new LostFills(lost, "alder", "C0", Side.BUY, 7_00);
+
+        List<String> answers = new ArrayList<>();
+        for (int i = 0; i < 50; i++) {
+            answers.add(routers.ask(front -> front.checkLostFills(exported)
+                    .handle((listed, refusal) -> refusal == null ? "passed" : refusal.getMessage())));
+            routers.runFor(100);
+        }
+
+        assertThat(answers).doesNotContain("passed").last().asString().contains("alder has corrected a fill");
     }
 
     @Test

@@ -1,6 +1,7 @@
 package io.crossvenue.lab.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Order;
@@ -18,6 +19,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 class StreamGapTest {
     private static final long RETENTION_MILLIS = 20_000;
@@ -67,13 +70,7 @@ class StreamGapTest {
     @ParameterizedTest
     @CsvSource({"BEYOND_CURSOR,1", "BEYOND_CURSOR,5000", "UNKNOWN,1", "UNKNOWN,5000"})
     void alsoIfTheLostOrderHadNoChild(ReadersPast past, long resumedAfterMillis) {
-        Terms tooLow = new Terms(Side.BUY, Outcome.YES, Sizes.of(1), 50, TimeInForce.GTC, 0);
-        Cursor saved = loseInARestore(() -> {
-            routers.ask(front -> front.submit(Routers.key("lost"), tooLow));
-            routers.runFor(1_000);
-            assertThat(routers.order("lost").isFinal()).isFalse();
-            assertThat(routers.order("lost").children()).isEmpty();
-        });
+        Cursor saved = loseInARestore(this::enterWithNoChild);
         routers.runFor(resumedAfterMillis);
 
         Heard heard = new Heard(past);
@@ -84,9 +81,44 @@ class StreamGapTest {
         assertThat(heard.messages).containsOnlyOnce("gap on 0");
         assertThat(catchUp(catchUp(Cursor.START).live.join(), ReadersPast.BEYOND_CURSOR).messages)
                 .isEmpty();
-        assertThat(catchUp(saved).messages)
-                .as("a reader that heard nothing of what was lost")
-                .isEmpty();
+    }
+
+    @Test
+    void aPlainCursorSkipsNothingThatTheClusterHasAndIsToldIfItHeardOfSuchAnOrder() {
+        List<Cursor> inTheLoss = new ArrayList<>();
+        Cursor saved = loseInARestore(() -> {
+            enterWithNoChild();
+            inTheLoss.add(catchUp(Cursor.START).live.join());
+        });
+        routers.awaitReady();
+        routers.trade("later", 1_00);
+
+        assertThat(catchUp(inTheLoss.get(0)).messages).containsExactly("gap on 0", "later");
+        assertThat(catchUp(saved).messages).containsOnlyOnce("later").doesNotContain("seen", "lost");
+    }
+
+    /** The order's trader has had it confirmed, while its stream was away. */
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/plain-cursor-and-an-unseen-loss.md",
+            withExceptions = MultipleFailuresError.class)
+    void aPlainCursorFromBeforeSuchAnOrderIsToldToo() {
+        Cursor saved = loseInARestore(this::enterWithNoChild);
+        routers.awaitReady();
+        Heard heard = catchUp(saved);
+
+        assertSoftly(promise -> promise.assertThat(heard.messages).contains("gap on 0"));
+    }
+
+    @Test
+    void aPowerCutIsNoGapForAPlainCursor() {
+        routers.trade("seen", 1_00);
+        Cursor saved = catchUp(Cursor.START).live.join();
+        routers.nodes.forEach(node -> node.machine.powerOff());
+        routers.nodes.forEach(Routers.Node::start);
+        routers.awaitReady();
+
+        assertThat(catchUp(saved).messages).isEmpty();
     }
 
     @Test
@@ -100,6 +132,14 @@ class StreamGapTest {
         assertThat(catchUp(Cursor.START, ReadersPast.UNKNOWN).messages).doesNotContain("gap on 0");
         assertThat(catchUp(first.live.join(), ReadersPast.BEYOND_CURSOR).messages)
                 .isEmpty();
+    }
+
+    private void enterWithNoChild() {
+        Terms tooLow = new Terms(Side.BUY, Outcome.YES, Sizes.of(1), 50, TimeInForce.GTC, 0);
+        routers.ask(front -> front.submit(Routers.key("lost"), tooLow));
+        routers.runFor(1_000);
+        assertThat(routers.order("lost").isFinal()).isFalse();
+        assertThat(routers.order("lost").children()).isEmpty();
     }
 
     /** Returns a cursor from before the backups. */

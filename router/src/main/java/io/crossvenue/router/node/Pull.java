@@ -101,7 +101,7 @@ final class Pull {
                 cluster,
                 shard,
                 context.settings().membership().shards(),
-                venue.adapter().pace(),
+                venue.adapter(),
                 context.dialer(
                         loop,
                         shard,

@@ -1,7 +1,7 @@
 package io.crossvenue.router.venues;
 
 import io.crossvenue.adapter.OrderSession;
-import io.crossvenue.adapter.SessionPace;
+import io.crossvenue.adapter.VenueAdapter;
 import io.crossvenue.core.RoutingEvent;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.VenueTerms;
@@ -55,7 +55,7 @@ public final class SessionPull implements MassStatus.Reader {
             String cluster,
             int shard,
             int shards,
-            SessionPace pace,
+            VenueAdapter adapter,
             Function<OrderSession.Listener, OrderSession> dial) {
         this.time = time;
         this.cluster = cluster;
@@ -65,7 +65,7 @@ public final class SessionPull implements MassStatus.Reader {
         patienceEndsNs = time.nowNs() + LOGON_NS;
         gateway.massStatus().read(this);
         session = new VenueSession(
-                host, time, gateway, pace, dial, this::redial, FailedLogons.OtherShards.UNKNOWN, alert -> {});
+                host, time, gateway, adapter, dial, this::redial, FailedLogons.OtherShards.UNKNOWN, alert -> {});
         watch();
     }
 

@@ -3,6 +3,7 @@ package io.crossvenue.router.venues;
 import io.crossvenue.adapter.OrderSession;
 import io.crossvenue.adapter.ReportCheck;
 import io.crossvenue.adapter.SessionPace;
+import io.crossvenue.adapter.VenueAdapter;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.gateway.Gateway;
 import io.crossvenue.core.venue.CorrectionPage;
@@ -32,6 +33,10 @@ public final class VenueSession {
     private final Time time;
     private final Gateway gateway;
     private final SessionPace pace;
+
+    /** It goes by the finest size that the adapter can report, whatever the desk's step is now. */
+    private final ReportCheck possible;
+
     private final Function<OrderSession.Listener, OrderSession> dial;
     private final Consumer<Runnable> ifStillLeading;
     private final SessionLosses losses;
@@ -49,14 +54,15 @@ public final class VenueSession {
             Host host,
             Time time,
             Gateway gateway,
-            SessionPace pace,
+            VenueAdapter adapter,
             Function<OrderSession.Listener, OrderSession> dial,
             Consumer<Runnable> ifStillLeading,
             FailedLogons.OtherShards others,
             Consumer<String> alert) {
         this.time = time;
         this.gateway = gateway;
-        this.pace = pace;
+        pace = adapter.pace();
+        possible = new ReportCheck(adapter.sizeStepHundredths());
         awayUntilNs = time.nowNs();
         redialNs = pace.redialLeast().toNanos();
         afterBriefSessionNs = redialNs;
@@ -196,17 +202,18 @@ public final class VenueSession {
             if (!live()) {
                 return;
             }
-            CorrectionPage possible = new CorrectionPage(
-                    page.requestId(), page.atMicros(), check().vetted(page.reports()), page.cursor());
-            if (possible.reports().size() == page.reports().size()) {
-                gateway.received(possible);
+            CorrectionPage sound = new CorrectionPage(
+                    page.requestId(), page.atMicros(), possible.vetted(page.reports()), page.cursor());
+            if (sound.reports().size() == page.reports().size()) {
+                gateway.received(sound);
+                sound.reports().forEach(this::checkStep);
             } else {
                 VenueReport spoiled = page.reports().stream()
-                        .filter(report -> !check().sound(report))
+                        .filter(report -> !possible.sound(report))
                         .findFirst()
                         .orElseThrow();
                 gateway.clock(page.atMicros());
-                gateway.impossibleFigures().inCorrections(spoiled.childId(), possible);
+                gateway.impossibleFigures().inCorrections(spoiled.childId(), sound);
             }
         }
 
@@ -247,25 +254,33 @@ public final class VenueSession {
 
         /** One bad report may be an accident. The query that follows it shows whether the venue means it. */
         private VenueReport vetted(VenueReport report) {
-            VenueReport vetted = check().vetted(report);
-            if (report instanceof VenueReport.Found found
-                    && found.queryId() != 0
-                    && vetted instanceof VenueReport.Unclear) {
-                gateway.impossibleFigures().inAnswer(found.childId());
+            if (!(report instanceof VenueReport.Found answer) || answer.queryId() == 0) {
+                return onStep().vetted(report);
             }
-            return vetted;
+            if (possible.sound(answer)) {
+                checkStep(answer);
+            } else {
+                gateway.impossibleFigures().inAnswer(answer.childId());
+            }
+            return possible.vetted(answer);
+        }
+
+        private void checkStep(VenueReport.Found report) {
+            if (!onStep().sound(report)) {
+                gateway.impossibleFigures().offStep(report.childId());
+            }
         }
 
         /** A child with an impossible size stays in its list, so that it is still looked for, and cancelled if need be. */
         private ListedChild vetted(ListedChild child) {
-            if (check().sound(child)) {
+            if (possible.sound(child)) {
                 return child;
             }
             gateway.impossibleFigures().inList(child.childId());
             return new ListedChild(child.childId(), child.symbol(), child.side(), child.open(), child.reason(), 0, 0);
         }
 
-        private ReportCheck check() {
+        private ReportCheck onStep() {
             return new ReportCheck(gateway.terms().sizeStep());
         }
 

@@ -150,7 +150,7 @@ public final class LeaderTerm implements LeaderListener, Time {
                         context.host(),
                         this,
                         leader.gateway(name),
-                        venue.adapter().pace(),
+                        venue.adapter(),
                         context.dialer(loop, shard, venue, terms.logonName(), reports, guard),
                         this::whenFitToLogOn,
                         task -> ifOthersLoggedOn(name, task),

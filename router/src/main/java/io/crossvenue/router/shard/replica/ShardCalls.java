@@ -31,12 +31,18 @@ record ShardCalls(
     /** Whoever gives an end further ahead than this knows that the span is not over, and wants what there is so far. */
     private static final long SO_FAR_MICROS = TimeUnit.MINUTES.toMicros(1);
 
+    private static final long CORRECTIONS_TRY_NS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** They outlast a leader's first read of the corrections, and not the caller's patience. */
+    private static final int CORRECTIONS_TRIES = 30;
+
     void addTo(CallHandlers handlers) {
         handlers.on(Call.CloseSpan.class, this::closeSpan);
         handlers.on(Call.ReadIndex.class, (caller, read) -> readIndex(caller));
         handlers.on(Call.ShowHealth.class, (caller, show) -> showHealth(caller));
         handlers.on(Call.CheckHeard.class, this::checkHeard);
-        handlers.on(Call.CheckLostFills.class, this::checkLostFills);
+        handlers.on(
+                Call.CheckLostFills.class, (caller, check) -> checkLostFills(caller, check.fills(), CORRECTIONS_TRIES));
         handlers.on(Call.ShowBalances.class, (caller, show) -> showBalances(caller));
         handlers.on(Call.Waive.class, this::waive);
     }
@@ -66,17 +72,24 @@ record ShardCalls(
                                 caller::refuse, () -> term.tellWhenCommitted(caller, new Notice.Saved(caller.id()))));
     }
 
-    private void checkLostFills(Caller caller, Call.CheckLostFills check) {
-        LostFills fills = check.fills();
+    /** A venue's list of children counts busted fills, so a new leader first reads that venue's corrections. */
+    private void checkLostFills(Caller caller, LostFills fills, int triesLeft) {
         History history = term.leader.ahead().history();
         if (history.hasLostFillsMark(LostFills.correctionMark(fills.childId(), fills.venue()))) {
-            throw new Refusal(Refusal.Kind.CONFLICT, fills.venue() + " has corrected a fill of that child");
+            caller.refuse(new Refusal(Refusal.Kind.CONFLICT, fills.venue() + " has corrected a fill of that child"));
         } else if (!history.hasLostFillsMark(fills.mark())) {
-            throw new Refusal(
+            caller.refuse(new Refusal(
                     Refusal.Kind.CONFLICT,
-                    fills.venue() + " has not listed a lost child with that id, symbol, side and filled size");
+                    fills.venue() + " has not listed a lost child with that id, symbol, side and filled size"));
+        } else if (term.leader.gateway(fills.venue()).corrections().caughtUp()) {
+            term.tellWhenCommitted(caller, new Notice.Saved(caller.id()));
+        } else if (triesLeft > 0) {
+            term.after(CORRECTIONS_TRY_NS, () -> checkLostFills(caller, fills, triesLeft - 1));
+        } else {
+            caller.refuse(new Refusal(
+                    Refusal.Kind.UNAVAILABLE,
+                    "the corrections of " + fills.venue() + " have yet to be read; try again once it is logged on"));
         }
-        term.tellWhenCommitted(caller, new Notice.Saved(caller.id()));
     }
 
     private void closeSpan(Caller caller, Call.CloseSpan close) {
