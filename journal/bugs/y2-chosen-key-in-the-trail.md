@@ -10,16 +10,8 @@
 
 The first fix tried only whole words, joined to up to seven before them. Model-run testers got keys past it three times: with a bar or an apostrophe, with many separators, and inside a longer word. Trying every part replaced those rules.
 
-**What stays.** A text gets 16,384 tries and 20 for each character, so that no caller can [blank the trail](y6-trader-blanks-the-trail.md). A word that needs more is hidden untried. No hash finds a part of a key, unless a caller has used that key at this router. So the trail [keeps no text that was cut](parts-of-keys-in-the-trail.md).
+**What stays.** A text gets [a bounded number of tries](valid-text-hidden-as-a-key.md), and a word that needs more is hidden untried. No hash finds a part of a key, unless a caller has used that key at this router. So the trail [keeps no text that was cut](parts-of-keys-in-the-trail.md).
 
-**Cost.** On the trail's own thread, a submit took this much CPU to scrub, in one run of 3,000 on a busy machine:
-
-| Characters in its id | Whole words | Every part |
-|--:|--:|--:|
-| 7 | 23 µs | 20 µs |
-| 36 | 32 µs | 91 µs |
-| 64 | 36 µs | 380 µs |
-
-A filter on the first bits of each hash saved only a quarter, and was left out.
+**Cost.** It is [measured with the next fix](valid-text-hidden-as-a-key.md).
 
 **Test.** `AuditedRequestTest` and `KeyScrubberTest`.

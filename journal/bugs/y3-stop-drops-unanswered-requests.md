@@ -7,8 +7,7 @@ Later, a run with too little room for its trail left neither lines nor a gap.
 
 **Cause.** A line was made only with its answer. A gap was kept only in memory.
 
-**Fix.** A record opens before its request is acted on, and a stop writes those that are still open, with a 504. A mark in the data folder, `audit.run`, is empty if a run could not write its last lines, and the next run then states a gap. Otherwise it holds the ctime of the newest file, which no copy keeps. So a trail that was restored from a backup states a gap too, as `AuditFilesTest.soDoesARunThatARestoreHasRemoved` shows. A snapshot of the whole device keeps ctimes, and is not noticed if it was taken while the router was stopped.
-A restore that replaces the trail along with the data still leaves no gap. That is open.
+**Fix.** A record opens before its request is acted on, and a stop writes those that are still open, with a 504. A mark in the data folder, `audit.run`, is empty if a run could not write its last lines, and the next run then states a gap. Otherwise it [says where the trail ended](false-gap-after-a-move.md), so a trail that was restored from a backup states a gap too.
 
 **Cost.** An entry in a shared map for each request in flight. That was not timed by itself.
 

@@ -2,7 +2,8 @@
 
 | Lead | Outcome |
 |---|---|
-| A refusal's `detail` shows the start of a long key in the trail | [Fixed](../bugs/y2-chosen-key-in-the-trail.md) over HTTP, and tested. A FIX reject can still quote it. |
+| A refusal's `detail` shows the start of a long key in the trail | [Fixed](../bugs/y2-chosen-key-in-the-trail.md) over HTTP, and [then over FIX and for a header](../bugs/parts-of-keys-in-the-trail.md). Both were run. |
+| NUL bytes in the trail after a power cut | No fault. `AuditFilesTest` puts 4 KB of zeros at the file's end: the next run begins a new line, and states a gap. The manual's `jq` command was run on such a file, and skips that line. No real power cut was made. |
 | Unchecked lines are released together, and pass the cap on keyless ones | No fault, by reading. A line with a valid key is not keyless by then, and a gap counts the others. |
 | `RequestGate.begin` replaces the handler that closes a connection past its limit | True of a refused change, by reading. Its answer still says `Connection: close`. Not run, and not mended. |
 | `close` takes the largest least size of all listings | Fixed, with no test of its own. It now takes that of the venues where the position is held. |

@@ -19,4 +19,4 @@ A lead was only read, unless its line says that it was run.
 | `vouch --without` and a linked router with a stalled disk | Still so, and not tried. Only an unlinked router is excused. |
 | `KeeperSearch` and a full disk; no witness is left from a hung disk | Not tried. |
 | Two replicas that copy archives pass the lead; a leader that rewrites its archive; a full follower's status; a handover's five minutes | Not tried. |
-| D5, D9 and D10; a diverged replica; NUL bytes in the trail; a silent bot's child after a power cut | Not tried. |
+| D5, D9 and D10; a diverged replica; a silent bot's child after a power cut | Not tried. |

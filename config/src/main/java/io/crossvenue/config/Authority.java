@@ -54,12 +54,16 @@ final class Authority {
     private final X509CertificateHolder certificate;
     private final PrivateKey key;
 
+    /** Empty if it may vouch for any. */
+    private final List<String> domains;
+
     /** A certificate and its key. */
     record Pem(String certificate, String key) {}
 
     private Authority(X509CertificateHolder certificate, PrivateKey key) {
         this.certificate = certificate;
         this.key = key;
+        domains = domainsOf(certificate);
     }
 
     /** Browsers will trust it, so it may vouch only for names in the domains of these hosts, and for no other site. */
@@ -91,19 +95,18 @@ final class Authority {
         if (!outside.isEmpty()) {
             throw new IllegalStateException(
                     "nothing was renewed: the cluster's authority can vouch only for IP addresses and for names in "
-                            + domains() + ", and not for " + outside
+                            + domains + ", and not for " + outside
                             + ". Use such a name, or give the router a 'certificate' of your own");
         }
     }
 
     private boolean vouchesFor(String host) {
         return IPAddress.isValid(bare(host))
-                || domains().isEmpty()
-                || domains().stream().anyMatch(domain -> ("." + host.toLowerCase(Locale.ROOT)).endsWith("." + domain));
+                || domains.isEmpty()
+                || domains.stream().anyMatch(domain -> ("." + host.toLowerCase(Locale.ROOT)).endsWith("." + domain));
     }
 
-    /** Empty if it may vouch for any. */
-    private List<String> domains() {
+    private static List<String> domainsOf(X509CertificateHolder certificate) {
         Extension constraints = certificate.getExtension(Extension.nameConstraints);
         if (constraints == null) {
             return List.of();

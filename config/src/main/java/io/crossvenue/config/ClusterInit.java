@@ -17,11 +17,11 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Creates a new cluster: its identity, its data folders, its first operator and, if it uses TLS, its certificates. */
@@ -81,12 +81,7 @@ public final class ClusterInit {
             if (config.usesTls()) {
                 betweenWrites.run();
                 Authority authority = Authority.create(
-                        result.identity(),
-                        Stream.concat(
-                                config.routers().stream().flatMap(router -> router.hosts().stream()),
-                                config.venues().values().stream()
-                                        .filter(venue -> venue.authority() == null)
-                                        .flatMap(ClusterInit::hosts)));
+                        result.identity(), hostsByHolder().values().stream().flatMap(List::stream));
                 save(credentials(), Credentials.AUTHORITY, authority.own());
                 issueAll(authority);
             }
@@ -172,28 +167,36 @@ public final class ClusterInit {
     }
 
     private void issueAll(Authority authority) throws IOException, GeneralSecurityException {
-        for (int id = 0; id < config.routers().size(); id++) {
-            String name = Credentials.routerName(id);
-            Authority.Pem issued =
-                    authority.issue(name, config.routers().get(id).hosts(), true);
+        List<String> routers = IntStream.range(0, config.routers().size())
+                .mapToObj(Credentials::routerName)
+                .toList();
+        for (Map.Entry<String, List<String>> holder : hostsByHolder().entrySet()) {
+            String name = holder.getKey();
+            Authority.Pem issued = authority.issue(name, holder.getValue(), routers.contains(name));
             save(credentials(), name, issued);
-            if (out != null) {
-                Credentials own = new Credentials(bundle(out, id).resolve("credentials"));
+            if (out != null && routers.contains(name)) {
+                Credentials own =
+                        new Credentials(bundle(out, routers.indexOf(name)).resolve("credentials"));
                 save(own, name, issued);
                 write(own.authority(), authority.own().certificate().getBytes(US_ASCII), false);
             }
         }
-        for (Map.Entry<String, VenueEntry> entry : config.venues().entrySet()) {
-            VenueEntry venue = entry.getValue();
-            if (venue.authority() == null) {
-                String name = Credentials.venueName(entry.getKey());
-                save(credentials(), name, authority.issue(name, hosts(venue).toList(), false));
-            }
-        }
     }
 
-    private static Stream<String> hosts(VenueEntry venue) {
-        return venue.addresses().map(Address::host).distinct();
+    /** All who get a certificate. Some of their hosts need none yet, but an authority's domains cannot be added to later. */
+    private Map<String, List<String>> hostsByHolder() {
+        Map<String, List<String>> hosts = new LinkedHashMap<>();
+        for (int id = 0; id < config.routers().size(); id++) {
+            hosts.put(Credentials.routerName(id), config.routers().get(id).hosts());
+        }
+        config.venues().forEach((name, venue) -> {
+            if (venue.authority() == null) {
+                hosts.put(
+                        Credentials.venueName(name),
+                        venue.addresses().map(Address::host).distinct().toList());
+            }
+        });
+        return hosts;
     }
 
     private static void save(Credentials in, String holder, Authority.Pem pem) throws IOException {

@@ -32,6 +32,13 @@ public final class Keys {
         return HexFormat.of().formatHex(DIGESTS.get().digest(key.getBytes(StandardCharsets.UTF_8)));
     }
 
+    /** The {@link #hash} of a part of a text, as bytes. */
+    public static byte[] digest(byte[] text, int from, int to) {
+        MessageDigest digest = DIGESTS.get();
+        digest.update(text, from, to - from);
+        return digest.digest();
+    }
+
     /** The hash by which a caller's key is looked up. A key that is too short gets nobody's, even if the desk has its own. */
     public static String hashOfPresented(String key) {
         return key.length() < LENGTH_MIN ? NOBODYS : hash(key);

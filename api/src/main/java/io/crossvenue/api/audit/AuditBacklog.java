@@ -2,6 +2,7 @@ package io.crossvenue.api.audit;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,8 +23,9 @@ final class AuditBacklog {
     private static final int ENTRY_BYTES = 256;
     private static final int BATCH_BYTES = 32 << 10;
 
-    private final Map<String, Queue<AuditEntry>> inTurn = new LinkedHashMap<>();
+    private final Map<String, Queue<AuditEntry>> waiting = new LinkedHashMap<>();
     private final Map<String, Long> bytesBySender = new HashMap<>();
+    private final Map<String, Long> spentNs = new HashMap<>();
     private long freeBytes = BYTES_MAX;
 
     /** Returns whether the entry was taken, whole or shortened. */
@@ -36,30 +38,40 @@ final class AuditBacklog {
         if (held + weight(entry) > freeBytes) {
             return false;
         }
-        inTurn.computeIfAbsent(sender, first -> new ArrayDeque<>()).add(entry);
+        waiting.computeIfAbsent(sender, first -> new ArrayDeque<>()).add(entry);
         count(sender, weight(entry));
         return true;
     }
 
-    /** Removes the oldest entries of each sender in turn. One who fills the batch goes to the back. */
+    /** Removes the oldest entries of each sender, beginning with the sender who has had least of the writer's time. */
     synchronized List<AuditEntry> nextBatch() {
+        List<String> senders = new ArrayList<>(waiting.keySet());
+        senders.sort(Comparator.comparingLong(sender -> spentNs.getOrDefault(sender, 0L)));
         List<AuditEntry> batch = new ArrayList<>();
-        for (long enough = freeBytes + BATCH_BYTES; freeBytes < enough && !inTurn.isEmpty(); ) {
-            String sender = inTurn.keySet().iterator().next();
-            Queue<AuditEntry> own = Objects.requireNonNull(inTurn.remove(sender));
+        long enough = freeBytes + BATCH_BYTES;
+        for (int next = 0; freeBytes < enough && next < senders.size(); next++) {
+            String sender = senders.get(next);
+            Queue<AuditEntry> own = Objects.requireNonNull(waiting.remove(sender));
             while (freeBytes < enough && !own.isEmpty()) {
                 count(sender, -weight(own.element()));
                 batch.add(own.remove());
             }
-            if (!own.isEmpty()) {
-                inTurn.put(sender, own);
+            if (own.isEmpty()) {
+                spentNs.remove(sender);
+            } else {
+                waiting.put(sender, own);
             }
         }
         return batch;
     }
 
+    /** Some texts take far longer to search for keys than others of their size. A batch that takes a sender's last entry clears its earlier charges. */
+    synchronized void charge(String sender, long ns) {
+        spentNs.merge(sender, ns, Long::sum);
+    }
+
     synchronized int size() {
-        return inTurn.values().stream().mapToInt(Queue::size).sum();
+        return waiting.values().stream().mapToInt(Queue::size).sum();
     }
 
     private void count(String sender, long bytes) {

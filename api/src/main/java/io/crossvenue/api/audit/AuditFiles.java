@@ -17,7 +17,6 @@ import java.time.temporal.ChronoUnit;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -47,8 +46,7 @@ public final class AuditFiles implements AuditTrail, AutoCloseable {
     private static final String STOP_ENDING = "\"event\":\"stop\"}\n";
 
     private final AuditFolder folder;
-    private final Path runMark;
-    private final @Nullable String lastRunMark;
+    private final RunMark runMark;
     private final LongSupplier clockMicros;
     private final KeyScrubber keys = new KeyScrubber();
     private final AuditBacklog backlog = new AuditBacklog();
@@ -77,17 +75,15 @@ public final class AuditFiles implements AuditTrail, AutoCloseable {
         }
     }
 
-    /** @param runMark a file on the data's disk, which says how the last run left the trail, or is empty if its last lines could not be written */
+    /** @param runMark a file on the data's disk, for the {@link RunMark} */
     public AuditFiles(Path folder, Path runMark, LongSupplier clockMicros) {
         this(folder, runMark, clockMicros, folder.toFile()::getUsableSpace);
     }
 
     @SuppressWarnings("FutureReturnValueIgnored")
     AuditFiles(Path folder, Path runMark, LongSupplier clockMicros, LongSupplier freeBytes) {
-        this.runMark = runMark;
+        this.runMark = new RunMark(runMark);
         this.folder = new AuditFolder(folder, freeBytes, compressor);
-        lastRunMark = readRunMark();
-        markRun(true);
         this.clockMicros = clockMicros;
         thread.scheduleWithFixedDelay(() -> write(false), 0, WRITE_EVERY_MILLIS, TimeUnit.MILLISECONDS);
     }
@@ -122,7 +118,7 @@ public final class AuditFiles implements AuditTrail, AutoCloseable {
     public void close() {
         unfinished.keySet().forEach(record -> finish(record, UnaryOperator.identity()));
         thread.execute(() -> write(true));
-        thread.execute(() -> markRun(failing));
+        thread.execute(this::endRun);
         thread.execute(compressor::shutdown);
         thread.shutdown();
         try {
@@ -132,20 +128,14 @@ public final class AuditFiles implements AuditTrail, AutoCloseable {
         }
     }
 
-    private @Nullable String readRunMark() {
+    private void endRun() {
         try {
-            return Files.readString(runMark);
+            Path newest = failing ? null : newestFile();
+            if (newest != null) {
+                runMark.endRun(newest);
+            }
         } catch (IOException e) {
-            return Files.exists(runMark) ? "" : null;
-        }
-    }
-
-    private void markRun(boolean unfinishedRun) {
-        try {
-            Optional<Path> newest = unfinishedRun ? Optional.empty() : newestFile();
-            Files.writeString(runMark, newest.isEmpty() ? "" : changedAt(newest.get()));
-        } catch (IOException e) {
-            LOG.warn("Cannot change {}: {}", runMark, e.toString());
+            LOG.warn("Cannot mark the end of the audit trail: {}", e.toString());
         }
     }
 
@@ -202,12 +192,16 @@ public final class AuditFiles implements AuditTrail, AutoCloseable {
                         "gap",
                         out -> out.text(
                                 "why",
-                                "the last run did not stop cleanly or could not write, or this file was copied here, so requests may be missing"));
+                                "the last run did not stop cleanly or could not write, or its files were restored from a copy, so requests may be missing"));
             }
             note(lines, "start", out -> {});
         }
-        entries.forEach(entry -> lines.appendBuffer(JsonOut.render(entry, (out, each) -> each.write(out, keys)))
-                .appendString("\n"));
+        for (AuditEntry entry : entries) {
+            long startNs = System.nanoTime();
+            lines.appendBuffer(JsonOut.render(entry, (out, each) -> each.write(out, keys)))
+                    .appendString("\n");
+            backlog.charge(entry.sender(), System.nanoTime() - startNs);
+        }
         if (dropped.lines > 0) {
             note(
                     lines,
@@ -266,23 +260,15 @@ public final class AuditFiles implements AuditTrail, AutoCloseable {
     }
 
     private boolean isAsTheLastRunLeftIt() throws IOException {
-        Optional<Path> newest = newestFile();
-        if (newest.isEmpty()) {
-            return !"".equals(lastRunMark);
-        }
-        return endsWith(newest.get(), STOP_ENDING)
-                && (lastRunMark == null || lastRunMark.equals(changedAt(newest.get())));
+        Path newest = newestFile();
+        return runMark.allows(newest) && (newest == null || endsWith(newest, STOP_ENDING));
     }
 
-    private Optional<Path> newestFile() throws IOException {
+    private @Nullable Path newestFile() throws IOException {
         return folder.files().stream()
                 .filter(path -> path.toString().endsWith(".jsonl"))
-                .max(Comparator.naturalOrder());
-    }
-
-    /** No copy keeps this time, so it tells a file from its backup. */
-    private static String changedAt(Path path) throws IOException {
-        return Files.getAttribute(path, "unix:ctime").toString();
+                .max(Comparator.naturalOrder())
+                .orElse(null);
     }
 
     private static boolean endsWith(Path path, String ascii) throws IOException {

@@ -22,6 +22,7 @@ final class KeyScrubber {
 
     private final Set<String> usedHashes = new HashSet<>();
     private final KeyPrints used = new KeyPrints();
+    private final KeyWords words = new KeyWords();
 
     /** Only a valid key is learnt, or anyone could have ordinary words hidden. */
     void noteUse(String key, Desk desk) {
@@ -38,7 +39,7 @@ final class KeyScrubber {
     String scrub(String text, Desk desk) {
         // A body in UTF-16 has zeros between its characters.
         String plain = text.replace("\0", "");
-        BitSet keys = KeyWords.placesOfKeys(plain, desk);
+        BitSet keys = words.placesOfKeys(plain, desk);
         keys.or(used.placesOfKeys(plain));
         String scrubbed = without(keys, plain);
         scrubbed = scrubbed.contains("\"key") ? KEY_FIELD.matcher(scrubbed).replaceAll("$1" + HIDDEN) : scrubbed;

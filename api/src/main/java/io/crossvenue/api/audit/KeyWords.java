@@ -2,10 +2,15 @@ package io.crossvenue.api.audit;
 
 import io.crossvenue.config.Keys;
 import io.crossvenue.core.desk.Desk;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -24,12 +29,15 @@ final class KeyWords {
     private static final List<Pattern> ESCAPES =
             List.of(Pattern.compile("%(\\p{XDigit}{2})"), Pattern.compile("\\\\u00(\\p{XDigit}{2})|\\\\([\"\\\\/])"));
 
-    /** Enough for a long URL, and for a body that is full of the longest ids. A word that needs more is hidden untried. */
-    private static final int TRIES_MIN = 16_384;
+    private static final Pattern JSON = Pattern.compile("\\s*(?:\\{|\\[\\s*[{\"])");
 
-    private static final int TRIES_FOR_A_CHARACTER = 20;
+    /** Enough to try every part of the largest body. Only a body that is full of escapes too needs more, and the rest of it is hidden. */
+    private static final int TRIES_MAX = 8_000_000;
 
-    private KeyWords() {}
+    /** How the hashes of valid keys begin. It spares nearly every try the spelling of its hash. */
+    private final BitSet hashStarts = new BitSet();
+
+    private final Set<Desk> desksInHashStarts = Collections.newSetFromMap(new WeakHashMap<>());
 
     /** @param places where each character begins in the text, and then where the last ends */
     @SuppressWarnings("ArrayRecordComponent") // Nobody changes them.
@@ -41,30 +49,25 @@ final class KeyWords {
             }
             return tries;
         }
-
-        void markKeys(Desk desk, BitSet keys) {
-            for (int from = 0; from < word.length(); from++) {
-                for (int to = from + Keys.LENGTH_MIN; to <= Math.min(from + Keys.LENGTH_MAX, word.length()); to++) {
-                    if (desk.traderWithKeyHash(Keys.hash(word.substring(from, to))) != null) {
-                        keys.set(places[from], places[to]);
-                    }
-                }
-            }
-        }
     }
 
-    static BitSet placesOfKeys(String text, Desk desk) {
+    BitSet placesOfKeys(String text, Desk desk) {
+        if (desksInHashStarts.add(desk)) {
+            desk.traders().stream()
+                    .flatMap(trader -> trader.keyHashes().stream())
+                    .filter(hash -> hash.length() >= 4 && hash.chars().allMatch(HexFormat::isHexDigit))
+                    .forEach(hash -> hashStarts.set(HexFormat.fromHexDigits(hash, 0, 4)));
+        }
         BitSet keys = new BitSet();
-        long triesLeft = TRIES_MIN + (long) TRIES_FOR_A_CHARACTER * text.length();
-        Matcher word = (text.stripLeading().startsWith("{") ? WORD_IN_JSON : WORD).matcher(text);
+        long triesLeft = TRIES_MAX;
+        Matcher word = (JSON.matcher(text).lookingAt() ? WORD_IN_JSON : WORD).matcher(text);
         while (word.find()) {
-            List<Reading> readings = readings(word.group(), word.start());
-            long tries = readings.get(0).tries();
-            if (tries > triesLeft) {
+            List<Reading> readings = triesLeft < 0 ? List.of() : readings(word.group(), word.start());
+            triesLeft -= readings.stream().mapToLong(Reading::tries).sum();
+            if (triesLeft < 0) {
                 keys.set(word.start(), word.end());
             } else {
-                triesLeft -= tries;
-                readings.forEach(reading -> reading.markKeys(desk, keys));
+                readings.forEach(reading -> markKeys(reading, desk, keys));
             }
         }
         VALUE.matcher(text)
@@ -72,6 +75,19 @@ final class KeyWords {
                 .filter(value -> desk.traderWithKeyHash(Keys.hash(value.group().replace('+', ' '))) != null)
                 .forEach(value -> keys.set(value.start(), value.end()));
         return keys;
+    }
+
+    private void markKeys(Reading reading, Desk desk, BitSet keys) {
+        byte[] word = reading.word.getBytes(StandardCharsets.ISO_8859_1);
+        for (int from = 0; from < word.length; from++) {
+            for (int to = from + Keys.LENGTH_MIN; to <= Math.min(from + Keys.LENGTH_MAX, word.length); to++) {
+                byte[] hash = Keys.digest(word, from, to);
+                if (hashStarts.get(ByteBuffer.wrap(hash).getChar())
+                        && desk.traderWithKeyHash(HexFormat.of().formatHex(hash)) != null) {
+                    keys.set(reading.places[from], reading.places[to]);
+                }
+            }
+        }
     }
 
     /** The word as it stands, and then without each kind of escape that it has. */

@@ -243,6 +243,68 @@ class AuditFilesTest {
         assertThat(file).content().contains("gap");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "chmod -R go-rwx .",
+                "chown -R $(id -u) .",
+                "mv audit elsewhere && ln -s elsewhere audit",
+                "cp -R audit elsewhere && rm -r audit && ln -s elsewhere audit",
+                "mkdir away && mv audit* away && mv away/* .",
+                "mkdir away && mv audit/* away"
+            })
+    void filesThatWereMovedOrGivenAnotherOwnerOrModeAreNoGap(String command) throws Exception {
+        runToItsEnd();
+        shell(command);
+        runToItsEnd();
+
+        assertThat(file("1970-01-02")).content().contains("start").doesNotContain("gap");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "mkdir aside && mv audit* aside && cp -a backup/* .",
+                "mkdir aside && mv audit* aside && cp -a backup/audit.* .",
+                "cp -a backup/* .",
+                "cp -a backup/audit ."
+            })
+    void aRestoreIsAGapHoweverItIsCopied(String command) throws Exception {
+        runToItsEnd();
+        shell("mkdir backup && cp -a audit* backup");
+        runToItsEnd();
+        shell(command);
+        runToItsEnd();
+        runToItsEnd();
+
+        assertThat(file("1970-01-02")).content().containsOnlyOnce("gap");
+    }
+
+    @Test
+    void zerosThatAPowerCutLeftAreAGapAndSpoilNoLaterLine() throws Exception {
+        runToItsEnd();
+        Files.write(file("1970-01-02"), new byte[4_096], StandardOpenOption.APPEND);
+        runToItsEnd();
+
+        assertThat(Files.readAllLines(file("1970-01-02")).get(3))
+                .startsWith("{\"time\"")
+                .contains("gap");
+    }
+
+    /** On a slow disk, closing returns before the run has left its mark. */
+    private void runToItsEnd() throws Exception {
+        open(ROOMY).close();
+        while (Files.size(home.resolve("audit.run")) == 0) {
+            Thread.sleep(10);
+        }
+    }
+
+    private void shell(String command) throws Exception {
+        Process shell =
+                new ProcessBuilder("sh", "-c", command).directory(home.toFile()).start();
+        assertThat(shell.waitFor()).isZero();
+    }
+
     private AuditFiles open(long freeBytes) {
         return new AuditFiles(home.resolve("audit"), home.resolve("audit.run"), clock::get, () -> freeBytes);
     }

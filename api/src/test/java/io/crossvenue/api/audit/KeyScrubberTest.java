@@ -16,6 +16,8 @@ import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 class KeyScrubberTest {
     private static final String SHORT = "the-trading-desks-key";
@@ -102,6 +104,28 @@ class KeyScrubberTest {
                 .allMatch(text -> keys.scrub(text, DESK).equals(text));
     }
 
+    /** The longest symbols, notes and ids, as encoders spell them, and as many as a request has room for. */
+    static Stream<String> longestTexts() {
+        String symbol = "{\"venue\":\"V0\",\"symbol\":\"" + "S".repeat(254) + "\"},";
+        Stream<String> batches = Stream.of("a", "\\u00e9", "\\u003c", "\\\"")
+                .map(character -> "{\"clientOrderId\":\"" + character.repeat(64) + "\"},")
+                .map(cancel -> "{\"cancel\":[" + cancel.repeat((64 << 10) / cancel.length()) + "]}");
+        return Stream.concat(
+                batches,
+                Stream.of(
+                        "{\"listings\":[" + symbol.repeat(64) + "]}",
+                        "{\"note\":\"" + "%41\\/".repeat(125) + "\"}",
+                        "/v1/orders?account=" + "%E6%97%A5".repeat(64) + "&clientOrderId=" + "%E6%97%A5".repeat(64),
+                        "35=D\00158=" + "x".repeat(4_000) + "\1",
+                        "[" + "{\"clientOrderId\":\"a\\/b\",\"size\":5},".repeat(1_800) + "]"));
+    }
+
+    @ParameterizedTest(name = "{index}")
+    @MethodSource("longestTexts")
+    void aTextWithinTheLimitsIsKeptWholeAndAKeyAtItsEndIsFound(String text) {
+        assertThat(keys.scrub(text + " a" + SHORT + "z", DESK)).isEqualTo(text + " a[a key]z");
+    }
+
     @Test
     void aRandomKeyThatIsAWholeJsonStringIsHidden() {
         Random random = new Random(1);
@@ -132,7 +156,7 @@ class KeyScrubberTest {
             assertThat(keys.scrub("{\"account\":\"for a" + inJson + "z, please\"}", desk))
                     .isEqualTo("{\"account\":\"for a[a key]z, please\"}");
             assertThat(keys.scrub("1=a" + key + "z\00138=7\1", desk)).isEqualTo("1=a[a key]z\00138=7\1");
-            assertThat(keys.scrub("/a" + inUrl + "z", desk)).isIn("/a[a key]z", "[a key]");
+            assertThat(keys.scrub("/a" + inUrl + "z", desk)).isEqualTo("/a[a key]z");
         }
     }
 

@@ -59,10 +59,9 @@ class KeysInMessagesTest {
                 bench.pass(1);
             }
         }
-        Path file = folder.resolve("1970-01-01.jsonl");
-        while (!Files.exists(file) || !Files.readString(file).contains("\"stop\"")) {
+        while (Files.size(folder.resolve("run")) == 0) {
             Thread.sleep(10);
         }
-        return Files.readString(file);
+        return Files.readString(folder.resolve("1970-01-01.jsonl"));
     }
 }
