@@ -114,10 +114,10 @@ A model-run reader who wrote none of the changes read the changed lines of the t
 |---|---|
 | `RandomRepairsTest`: a copy after freed names | **Weaker.** Books had to be exact on 12 seeds. On 100, any may now differ in all but sizes and cash, if the alert speaks of earlier costs. It does not check that the alert names the right contract. |
 | Its marked twin, and `DeskRepairTest`'s marked test of a lost undo | **Weaker.** Both were deleted. `CutOffCopyTest` covers the usual way there, but [a second restore](bugs/w13-repair-and-freed-names.md) can still lose those costs. |
-| `KalshiFaultsTest.soDoesOneThatTheFeedMissed` | **Narrower.** It lost its mark when its fault became a frozen feed. A close that is lost on a live feed has no test. |
+| `KalshiFaultsTest.soDoesOneThatTheFeedMissed` | **Narrower.** It lost its mark when its fault became a frozen feed. The close that is lost on a live feed has since been put back, and fixed. |
 | `EndCheck` | **A new excuse,** for a trader on a router that is shut out. It is narrow: only in the simulator, and only once the order is in an archive. |
-| `KalshiVenueTest` | **Weaker.** After one failure, a lost child need no longer be its order's first. Why the first ended was not traced. |
-| `KalshiBalanceTest` | Slightly weaker. It no longer asserts the first balance, and relies on the timing of a real second session. Its author saw it fail without the fix. |
+| `KalshiVenueTest` | **Weaker.** After one failure, a lost child need no longer be its order's first. `KalshiFaultsTest.anOrderThatMeetsATriggeringSendsAnotherChild` has since shown how: a child that is made while its group is being replaced is never sent. The failed run's own reason was not kept. The test now also requires that no other child reached the venue. |
+| `KalshiBalanceTest` | It asserts the first balance again. It relies on the timing of a real second session. Its author saw it fail without the fix. |
 | `PositionCommandsTest` | One `close` gained `--no-wait` and keeps its figures. So a waiting close is no longer checked on that thin book. Its author recorded no reason. |
 | `VenueAwayAtStartTest`, `BooksTest`, the rest of `DeskRepairTest` | They asserted bugs, and now assert the right outcomes. |
 | `AuditFilesTest`, `KeyScrubberTest` | As strict. The restore now puts back the run's mark too, as a whole folder's does. |

@@ -6,8 +6,8 @@
 
 **Cause.** Every exception and every error frame ended the session, though a new one would meet the same.
 
-**Fix.** A market that cannot be read counts as paused, or as closed with no result, and the log says why. A subscription that came too fast is repeated after half a second. The simulated venue now takes 20 a second, since Kalshi does not publish its limit.
+**Fix.** A market that cannot be read counts as paused, or as closed with no result, and the log says why. So does one whose book gets a change that cannot be read, or that takes a level below zero, until the snapshot that is asked for a second later. A subscription that came too fast is repeated after half a second. The simulated venue now takes 20 a second, since Kalshi does not publish its limit.
 
 **Cost.** A market whose snapshot cannot be read stays paused until the next connection.
 
-**Test.** `KalshiFeedTest.aMalformedMarketStopsNoOther` and `aSubscriptionThatCameTooFastIsRepeated`.
+**Test.** `KalshiFeedTest.aMalformedMarketStopsNoOther`, `aMalformedChangePausesOnlyItsMarketUntilANewSnapshot` and `aSubscriptionThatCameTooFastIsRepeated`.

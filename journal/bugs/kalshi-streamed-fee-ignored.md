@@ -6,8 +6,8 @@
 
 **Cause.** The feed ignored `event_fee_update`.
 
-**Fix.** It applies the fee at once, and no read undoes that within 15 s. The stream says nothing of a series' fee, so there the configured fee still protects limits for up to five minutes.
+**Fix.** It applies the fee at once, and no read undoes that within 15 s. The stream says nothing of a series' fee, so the feed reads Kalshi's schedule of such changes. It applies each at its time, and a higher multiplier a second sooner. A change with under 15 s of notice can still take five minutes to be seen, and the configured fee protects limits meanwhile.
 
-**Cost.** None.
+**Cost.** One read in 15 s for each router.
 
-**Test.** `KalshiFeedTest.anEventsNewFeeCountsAsSoonAsTheStreamTellsOfIt`.
+**Test.** `KalshiFeedTest.anEventsNewFeeCountsAsSoonAsTheStreamTellsOfIt` and `aSeriesScheduledFeeCountsOnTimeAndAHigherOneJustBefore`.

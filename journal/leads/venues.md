@@ -13,8 +13,10 @@
 | Halts go unnoticed while the status answers 429 or 503 | Ran. [Fixed](../bugs/kalshi-halt-with-no-status.md) for a halt's end. Only a reject can show its start. |
 | `CancelCauses` trusts a cached read | Ran. [Fixed](../bugs/kalshi-close-during-a-failover.md) for the 5 s that Kalshi states. |
 | `AccountLists.fills` skips unknown orders beyond eight | Read. No fault: such an order is another shard's, or a child that is being asked about already, or one that the list after the logon covers. |
-| A changed Kalshi fee breaks a limit | Ran. [Fixed](../bugs/kalshi-streamed-fee-ignored.md) for an event's fee. A series' scheduled changes are not read, so the configured fee must be the highest, as the manual says. |
+| A changed Kalshi fee breaks a limit | Ran. [Fixed](../bugs/kalshi-streamed-fee-ignored.md) for an event's fee and a series' scheduled changes. |
 | One real fill cost $0.0001 over Kalshi's rule | Worked out again, and not fixed. It is 71.94 contracts of a combination at 0.013, which with its fee comes to exactly $1. Our guess is a purchase by dollar amount, which the adapter never makes. |
+| One malformed change to a book closes the feed | Ran. [Fixed](../bugs/kalshi-one-market-stops-the-feed.md). |
+| An awaited cause skips the router's cancel for good | Ran. [Fixed](../bugs/cancel-skipped-for-an-awaited-cause.md). |
 | Any other malformed field closes a session, with no quarantine | Read. No fault in the books: the child's size stays reserved, and it is asked about at the next logon. A venue that repeats the mistake was not tried. |
 | A late fill at the routers' first stall | [No fix exists](../limits-with-no-fix.md). |
 | `RefusedTerms` keeps a size for ten minutes | Ran. [Fixed](../bugs/one-reject-hides-a-market.md) for takers. |

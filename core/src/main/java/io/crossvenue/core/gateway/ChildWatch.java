@@ -48,8 +48,8 @@ final class ChildWatch extends Inquiry {
     /** The last smaller size that its venue has confirmed to this leader. */
     long confirmedSize = Long.MAX_VALUE;
 
-    /** Its venue should be ending it, so its cancel is logged and sent only if an answer shows it still working. */
-    boolean leftToExpire;
+    /** Its venue should be ending it, or seems to have, so its cancel is logged and sent only if an answer shows it still working. */
+    boolean cancelIfLive;
 
     /** The venue's word that it has expired, which the ledger has yet to be given. */
     VenueReport.@Nullable Found expired;

@@ -126,6 +126,7 @@ final class ReplyJudge {
         if (report.state() == ChildState.WORKING) {
             watch.signs.reported(child.atRisk(), report.asOfMicros(), answer && watch.acknowledged);
         }
+        watch.causeAwaited &= !answer;
         watch.liveAfterEnd &= !report.state().endedByVenue();
         poller.heard(watch, child, answer);
         if (watch.contradictsEnd(report)) {
@@ -134,8 +135,8 @@ final class ReplyJudge {
         if (watch.fills.heard(report)) {
             poller.readOn(watch);
         }
-        if (answer && watch.leftToExpire && !watch.ended) {
-            watch.leftToExpire = false;
+        if (answer && watch.cancelIfLive && !watch.ended) {
+            watch.cancelIfLive = false;
             logCancel(watch);
         }
     }
@@ -244,7 +245,10 @@ final class ReplyJudge {
 
     void logCancel(ChildWatch watch) {
         if (watch.causeAwaited) {
-            return; // Ours would pass for the cause, and hide a person's cancel.
+            // Ours would pass for the cause, and hide a person's cancel.
+            watch.cancelIfLive = true;
+            poller.awaitUnlessAsking(watch, poller.overdueNs());
+            return;
         }
         listener.logCancel(watch.order, venue, watch.venueOrder.childId(), () -> poller.cancels.cancel(watch));
     }

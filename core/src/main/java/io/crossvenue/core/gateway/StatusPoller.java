@@ -230,7 +230,7 @@ final class StatusPoller {
 
     /** The venue's report of the child's expiry is awaited, and then asked for. */
     void leaveToExpire(ChildWatch watch) {
-        watch.leftToExpire = true;
+        watch.cancelIfLive = true;
         await(watch, VenueExpiry.SLACK_MICROS * 1_000 + overdueNs());
     }
 

@@ -77,9 +77,15 @@ class KalshiVenueTest extends ConsoleFixture {
                 .hasSize(4)
                 .containsOnly("shut-out"));
         CLUSTER.control("birch", "PUT", "/faults", Map.of("lostOrder", 0));
-        // An order's lost child need not be its first.
+        // A child that is made while its group is being replaced is not sent, so the lost one need not be its order's
+        // first.
         List<String> lost = terminal.json("admin settle-lost").findValuesAsText("childId");
         assertThat(lost).map(child -> child.substring(0, child.indexOf('-'))).hasSameElementsAs(orders);
+        Path record = CLUSTER.file().resolveSibling("venues/birch.jsonl");
+        assertThat(Files.readAllLines(record))
+                .filteredOn(line ->
+                        line.contains("\"event\":\"order\"") && orders.stream().anyMatch(line::contains))
+                .allMatch(line -> lost.stream().anyMatch(line::contains));
 
         openOperations(0, CLUSTER.info().operatorKey());
         browser.click("#settle-lost");

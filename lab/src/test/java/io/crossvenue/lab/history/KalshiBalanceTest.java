@@ -23,6 +23,7 @@ class KalshiBalanceTest {
         routers.runFor(100);
         routers.nodes.forEach(node -> node.host.resume());
         routers.runFor(10_000);
+        assertThat(freeDollars()).isEqualTo(100);
 
         routers.play(new VenueEvent.SetSettings(
                 new ObjectMapper().convertValue(Map.of("cash", "100000"), SettingsChange.class), null));

@@ -16,19 +16,27 @@ import io.crossvenue.venue.config.Fault;
 import io.crossvenue.venue.config.Faults;
 import io.crossvenue.venue.config.SettingsChange;
 import io.crossvenue.venue.config.VenueEvent;
+import io.crossvenue.venuekalshi.wire.KalshiJson;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** The real adapter on a venue that speaks Kalshi's protocol, while routers fail. */
 class KalshiFaultsTest {
+    private static final String ACTIVATED = """
+            {"type": "market_lifecycle_v2", "msg": {"market_ticker": "C0", "event_type": "activated"}}""";
+
     private final Routers routers = Routers.onKalshi(1);
 
     @Test
@@ -140,14 +148,17 @@ class KalshiFaultsTest {
                 .containsExactly("closed");
     }
 
-    @Test
-    void soDoesOneThatTheFeedMissed() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soDoesOneThatTheFeedMissed(boolean frozen) {
         AtomicBoolean cached = new AtomicBoolean(true);
-        restartVenueBehind(answer -> cached.get() ? stillOpen(answer) : answer);
+        restartVenueBehind(answer -> cached.get() ? stillOpen(answer).replace("close_date_updated", "lost") : answer);
         routers.rest("resting");
 
         routers.play(new VenueEvent.Cut(1.0));
-        routers.play(new VenueEvent.FeedFreeze(3.0));
+        if (frozen) {
+            routers.play(new VenueEvent.FeedFreeze(3.0));
+        }
         routers.runFor(200);
         routers.play(new VenueEvent.Close("C0"));
         routers.runFor(5_000);
@@ -196,6 +207,26 @@ class KalshiFaultsTest {
 
     @Test
     void aGroupThatIsTriggeredLaterDoesNotExplainACancelByHand() {
+        cancelByHandBeforeATriggering();
+        routers.runFor(12_000);
+
+        assertThat(routers.order("resting").stop()).isEqualTo(Stop.OPERATOR);
+        assertThat(routers.liveAtVenue()).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Kalshi does not say when a group was triggered",
+            withExceptions = AssertionFailedError.class)
+    void norDoesItForTheNextLeader() {
+        cancelByHandBeforeATriggering();
+        routers.leader().host.kill();
+        routers.runFor(12_000);
+
+        assertThat(routers.order("resting").stop()).isEqualTo(Stop.OPERATOR);
+    }
+
+    private void cancelByHandBeforeATriggering() {
         routers.runFor(10_000);
         routers.rest("resting");
         routers.play(new VenueEvent.SetFaults(Faults.NONE.with(Fault.LOST_ORDER, 1), 0.1));
@@ -205,11 +236,8 @@ class KalshiFaultsTest {
         routers.play(new VenueEvent.Cut(1.0));
         routers.play(new VenueEvent.FeedFreeze(3.0));
         routers.play(new VenueEvent.CancelByHand(null));
-        routers.runFor(12_000);
-
+        routers.runFor(4_000);
         assertThat(routers.venueRecord()).contains("groupTriggered");
-        assertThat(routers.order("resting").stop()).isEqualTo(Stop.OPERATOR);
-        assertThat(routers.liveAtVenue()).isZero();
     }
 
     /** Kalshi cancels a paused market's orders when it reactivates it. Such a cancel looks like one by hand. */
@@ -217,8 +245,7 @@ class KalshiFaultsTest {
     @ValueSource(booleans = {false, true})
     void anOrderRestsAgainAfterItsMarketIsReactivated(boolean onlyAReadShowsTheCancel) {
         AtomicBoolean paused = new AtomicBoolean();
-        restartVenueBehind(
-                answer -> paused.get() ? answer.replace("\"status\":\"active\"", "\"status\":\"inactive\"") : answer);
+        restartVenueBehind(answer -> paused.get() ? inactive(answer) : answer);
         routers.rest("resting");
         paused.set(true);
         routers.runFor(20_000);
@@ -238,6 +265,96 @@ class KalshiFaultsTest {
         routers.play(new VenueEvent.CancelByHand(null));
         routers.runFor(3_000);
         assertThat(routers.order("resting").stop()).isEqualTo(Stop.OPERATOR);
+    }
+
+    /** Each of the two signs of a pause can be missed, and a cached read can show it again after its end. */
+    @ParameterizedTest
+    @CsvSource({"true, false", "false, true", "true, true"})
+    void aReactivationExplainsItsCancelsWhateverReadsShow(boolean readsShowThePause, boolean streamed) {
+        AtomicBoolean paused = new AtomicBoolean();
+        AtomicBoolean activated = new AtomicBoolean();
+        restartVenueBehind(answer -> answer.contains("\"type\":\"ok\"") && activated.get()
+                ? ACTIVATED
+                : paused.get() ? inactive(answer) : answer);
+        routers.rest("resting");
+        paused.set(readsShowThePause);
+        routers.runFor(10_000);
+
+        routers.play(new VenueEvent.SetSettings(SettingsChange.ofStatusLag(5_000), null));
+        routers.play(new VenueEvent.SetFaults(Faults.NONE.with(Fault.LOST_REPORT, 1), 0.5));
+        routers.play(new VenueEvent.CancelByHand(null));
+        paused.set(false);
+        activated.set(streamed);
+        routers.runFor(300);
+        activated.set(false);
+        routers.runFor(1_200);
+        paused.set(readsShowThePause);
+        routers.runFor(2_000);
+        paused.set(false);
+        routers.runFor(20_000);
+
+        assertThat(routers.order("resting").children())
+                .extracting(Child::reason)
+                .containsExactly("halted", "");
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/limits-with-no-fix.md", withExceptions = AssertionFailedError.class)
+    void anOrderOutlivesAPauseThatLeftNoTrace() {
+        routers.runFor(10_000);
+        routers.rest("resting");
+
+        routers.play(new VenueEvent.Cut(10.0));
+        routers.play(new VenueEvent.FeedFreeze(10.0));
+        routers.play(new VenueEvent.CancelByHand(null)); // A reactivation leaves the same order and the same market.
+        routers.runFor(20_000);
+
+        assertThat(routers.order("resting").isFinal()).isFalse();
+    }
+
+    /** While reads show the child as cancelled, its cause is awaited. They then show it as resting again, as it is. */
+    @Test
+    void aCancelThatWaitedForACauseLeavesOnceTheChildProvesLive() {
+        AtomicReference<String> endedAt = new AtomicReference<>("");
+        restartVenueBehind(answer -> endedAt.get().isEmpty()
+                ? answer
+                : answer.replace("\"status\":\"resting\"", "\"status\":\"canceled\"")
+                        .replaceAll("(\"last_update_time\":\")[^\"]+", "$1" + endedAt.get()));
+        routers.rest("resting");
+        routers.runFor(1_000);
+
+        endedAt.set(KalshiJson.timeText(routers.world.wallMicros()));
+        routers.play(new VenueEvent.Cut(0.5));
+        routers.play(new VenueEvent.FeedFreeze(0.5));
+        routers.runFor(3_000);
+        routers.ask(front -> front.cancel(Routers.ANN, new OrderRef.ByKey(Routers.key("resting"))));
+        endedAt.set("");
+        routers.runFor(30_000);
+
+        assertThat(routers.liveAtVenue()).isZero();
+        assertThat(routers.order("resting").isFinal()).isTrue();
+    }
+
+    /** A lost child has its group triggered. A child that is made just then is refused, and its order sends another. */
+    @Test
+    void anOrderThatMeetsATriggeringSendsAnotherChild() {
+        routers.restartVenueWith(Map.of("protocol", "kalshi", "latencyMs", Map.of("median", 50, "p99", 50)));
+        routers.offerAt("0.40");
+        routers.runFor(10_000);
+        routers.play(new VenueEvent.SetFaults(Faults.NONE.with(Fault.LOST_ORDER, 1), 10.0));
+        List<OrderKey> keys =
+                IntStream.range(0, 40).mapToObj(i -> Routers.key("o" + i)).toList();
+        for (OrderKey key : keys) {
+            routers.ask(front -> front.submit(key, Routers.buy(10)));
+            routers.runFor(50);
+        }
+        routers.runFor(3_000);
+
+        assertThat(keys)
+                .map(key -> routers.order(key.clientOrderId()).children().stream()
+                        .map(Child::reason)
+                        .toList())
+                .containsOnly(List.of(""), List.of("no order group", ""));
     }
 
     @ParameterizedTest
@@ -309,6 +426,10 @@ class KalshiFaultsTest {
 
     private static String withoutNewGroups(String answer) {
         return answer.contains("{\"order_group_id\"") ? answer.replaceFirst("HTTP/1.1 20.", "HTTP/1.1 503") : answer;
+    }
+
+    private static String inactive(String answer) {
+        return answer.replace("\"status\":\"active\"", "\"status\":\"inactive\"");
     }
 
     private static String stillOpen(String answer) {

@@ -19,6 +19,7 @@ import io.crossvenue.venue.config.VenueEvent;
 import io.crossvenue.venue.config.VenueSettings;
 import io.crossvenue.venue.kalshi.DeskKey;
 import io.crossvenue.venuekalshi.KalshiAdapter;
+import io.crossvenue.venuekalshi.wire.KalshiJson;
 import io.crossvenue.venuekalshi.wire.SigningKey;
 import io.crossvenue.virtual.World;
 import java.math.BigDecimal;
@@ -54,6 +55,7 @@ class KalshiFeedTest implements FeedSession.Listener {
     private Map<Integer, String> symbols = Map.of(0, "C0");
     private FeedSession feed;
     private long caughtUpMicros;
+    private long lastSize;
     private String closedBecause = "";
     private Runnable beforeSubscribing = () -> {};
     private UnaryOperator<String> rewrite = UnaryOperator.identity();
@@ -180,6 +182,48 @@ class KalshiFeedTest implements FeedSession.Listener {
         assertThat(resolved).isEmpty();
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            "0.5000"           | "0.500001"
+            "delta_fp"         | "other"
+            "delta_fp":"[^"]*" | "delta_fp":"-99.00"
+            "side":"no"        | "side":"other"
+            """)
+    void aMalformedChangePausesOnlyItsMarketUntilANewSnapshot(String right, String wrong) {
+        offer(10);
+        symbols = first(2);
+        open();
+        rewrite = frame -> frame.contains("delta_fp") ? frame.replaceFirst(right, wrong) : frame;
+
+        offer(20);
+        world.runFor(Duration.ofMillis(500));
+        assertThat(closedBecause).isEmpty();
+        assertThat(states).isEqualTo(Map.of(0, SymbolState.PAUSED, 1, SymbolState.OPEN));
+
+        world.runFor(Duration.ofSeconds(2));
+        assertThat(closedBecause).isEmpty();
+        assertThat(states.values()).containsOnly(SymbolState.OPEN);
+        assertThat(lastSize).isEqualTo(20_00);
+    }
+
+    /** Reads of the series go on showing the old fee, as cached ones would. */
+    @ParameterizedTest
+    @CsvSource({"2, 140000, 29500", "0.5, 35000, 30500"})
+    void aSeriesScheduledFeeCountsOnTimeAndAHigherOneJustBefore(String multiplier, long rate, long byMs) {
+        long startMicros = world.wallMicros();
+        String changes = """
+                "series_fee_change_arr": [{"series_ticker": "OTHER", "scheduled_ts": "soon"},
+                 {"series_ticker": "SIM", "fee_type": "quadratic", "fee_multiplier": %s, "scheduled_ts": "%s"}]""".formatted(multiplier, KalshiJson.timeText(startMicros + 30_000_000));
+        rewrite = answer -> answer.replaceFirst("\"fee_multiplier\":[0-9.]+", "\"fee_multiplier\":1")
+                .replace("\"series_fee_change_arr\":[]", changes);
+        open();
+
+        world.runFor(Duration.ofMillis(byMs - 1_000 - (world.wallMicros() - startMicros) / 1_000));
+        assertThat(terms.get(0).fee().taker().quadratic()).isEqualTo(70_000);
+        world.runFor(Duration.ofSeconds(1));
+        assertThat(terms.get(0).fee().taker().quadratic()).isEqualTo(rate);
+    }
+
     @Test
     void aSubscriptionThatCameTooFastIsRepeated() {
         List<String> refusals = new ArrayList<>();
@@ -249,6 +293,7 @@ class KalshiFeedTest implements FeedSession.Listener {
     @Override
     public void level(int key, boolean bid, int price, long size) {
         caughtUpAtEachChange.add(caughtUpMicros);
+        lastSize = size;
     }
 
     @Override

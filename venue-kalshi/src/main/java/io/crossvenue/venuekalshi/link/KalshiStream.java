@@ -18,7 +18,7 @@ public final class KalshiStream implements HttpLink.Peer {
     /** It is counted in beats, so that a pause of our own does not pass for the venue's silence. */
     private static final long SILENCE_MAX_NS = 5_000 * Time.MILLIS;
 
-    /** The error for a subscription that came too soon after others. It was not made. */
+    /** The error for a command that came too soon after others. It was not obeyed. */
     private static final int TOO_FAST = 27;
 
     private static final long SUBSCRIBE_AGAIN_NS = 500 * Time.MILLIS;
@@ -33,7 +33,9 @@ public final class KalshiStream implements HttpLink.Peer {
     private final Map<Long, Long> sequences = new HashMap<>();
 
     /** By their commands' ids. */
-    private final Map<Long, JsonNode> unansweredSubscriptions = new HashMap<>();
+    private final Map<Long, Request> unanswered = new HashMap<>();
+
+    private final Map<String, Long> subscriptionIds = new HashMap<>();
 
     private boolean upgraded;
     private boolean ended;
@@ -42,6 +44,8 @@ public final class KalshiStream implements HttpLink.Peer {
 
     /** The venue's clock less the loop's monotonic one. */
     private long offsetMicros;
+
+    private record Request(String command, JsonNode parameters) {}
 
     /** What a session hears of its stream. */
     public interface Reader {
@@ -72,13 +76,21 @@ public final class KalshiStream implements HttpLink.Peer {
     /** A second subscription to a channel adds its markets to the first. */
     public void subscribe(String channel, ObjectNode parameters) {
         parameters.putArray("channels").add(channel);
-        subscribe(parameters);
+        send(new Request("subscribe", parameters));
     }
 
-    private void subscribe(JsonNode parameters) {
+    /** For a market that has been subscribed to on that channel. */
+    public void askForSnapshot(String channel, String ticker) {
+        ObjectNode parameters = KalshiJson.object().put("action", "get_snapshot");
+        parameters.putArray("sids").add(subscriptionIds.get(channel));
+        parameters.putArray("market_tickers").add(ticker);
+        send(new Request("update_subscription", parameters));
+    }
+
+    private void send(Request request) {
         if (!ended) {
-            link.send(command("subscribe").<JsonNode>set("params", parameters));
-            unansweredSubscriptions.put(commands, parameters);
+            link.send(command(request.command).<JsonNode>set("params", request.parameters));
+            unanswered.put(commands, request);
         }
     }
 
@@ -112,15 +124,19 @@ public final class KalshiStream implements HttpLink.Peer {
             offsetMicros = frame.path("sending_ts_ms").asLong() * 1_000
                     - account.loop().nowNs() / 1_000;
         }
-        JsonNode asked = unansweredSubscriptions.remove(frame.path("id").asLong());
-        JsonNode refused = type.equals("error") && frame.at("/msg/code").asInt() == TOO_FAST ? asked : null;
+        if (type.equals("subscribed")) {
+            subscriptionIds.put(
+                    frame.at("/msg/channel").asText(), frame.at("/msg/sid").asLong());
+        }
+        Request asked = unanswered.remove(frame.path("id").asLong());
+        Request refused = type.equals("error") && frame.at("/msg/code").asInt() == TOO_FAST ? asked : null;
         if (type.isEmpty() || (type.equals("error") && refused == null)) {
             close(type.isEmpty() ? "it sent a frame with no type" : "it said " + frame.path("msg"));
         } else if (frame.has("seq")
                 && !follows(frame.path("sid").asLong(), frame.path("seq").asLong())) {
             close("a gap in its messages");
         } else if (refused != null) {
-            account.loop().schedule(SUBSCRIBE_AGAIN_NS, () -> subscribe(refused));
+            account.loop().schedule(SUBSCRIBE_AGAIN_NS, () -> send(refused));
         } else {
             reader.message(type, frame.path("msg"));
         }

@@ -1,8 +1,11 @@
 package io.crossvenue.venuekalshi.markets;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +13,12 @@ import org.jspecify.annotations.Nullable;
 /** What the feed has learned of Kalshi's markets, for the order sessions on other threads. */
 public final class FeedFacts {
     private static final int KEPT = 10_000;
+
+    /** Of one market. Cached reads can show a pause again after its end. */
+    private static final int PAUSES_KEPT = 8;
+
+    /** A reactivation's cancels may be so much older than its event. */
+    private static final long EVENT_TRAILS_MICROS = 1_000_000;
 
     /** Kalshi may take so long to cancel a reactivated market's orders. */
     private static final long SWEEP_MICROS = 5_000_000;
@@ -19,9 +28,8 @@ public final class FeedFacts {
 
     private final Map<String, Integer> exchanges = new ConcurrentHashMap<>();
     private final Set<String> closed = new LinkedHashSet<>();
-    private final Map<String, Span> lastPauses = new LinkedHashMap<>();
+    private final Map<String, Deque<Span>> pauses = new LinkedHashMap<>();
     private volatile boolean partlyPaused;
-    private volatile Span followed = new Span(Long.MAX_VALUE, 0);
 
     /** On the venue's clock. */
     private record Span(long fromMicros, long untilMicros) {}
@@ -36,20 +44,19 @@ public final class FeedFacts {
         return closed.contains(ticker);
     }
 
-    /** Whether a market could have closed at that time, with neither the stream nor a read showing it yet. */
-    public boolean mayLackACloseAt(long atMicros, long nowMicros) {
-        Span heard = followed;
-        return Math.abs(nowMicros - atMicros) < CACHED_MICROS
-                && (atMicros < heard.fromMicros || atMicros > heard.untilMicros);
+    /** Whether a market could have closed at that time, with no read showing it yet. The stream can lose a close. */
+    public static boolean mayLackACloseAt(long atMicros, long nowMicros) {
+        return Math.abs(nowMicros - atMicros) < CACHED_MICROS;
     }
 
-    /** Whether an order's end is that of the market's last pause. Kalshi refuses cancels during one, and cancels all orders after it. */
+    /** Whether an order's end is that of one of the market's pauses. Kalshi refuses cancels during one, and cancels all orders after it. */
     public synchronized boolean endedByAPause(String ticker, long madeMicros, long endedMicros) {
-        Span pause = lastPauses.get(ticker);
-        return pause != null
-                && madeMicros <= pause.fromMicros
-                && endedMicros >= pause.fromMicros
-                && endedMicros - SWEEP_MICROS < pause.untilMicros;
+        Deque<Span> known = pauses.get(ticker);
+        return known != null
+                && known.stream()
+                        .anyMatch(pause -> madeMicros <= pause.fromMicros
+                                && endedMicros >= pause.fromMicros
+                                && endedMicros - SWEEP_MICROS < pause.untilMicros);
     }
 
     /** Whether some exchange shards are paused while others trade. */
@@ -61,20 +68,30 @@ public final class FeedFacts {
         partlyPaused = now;
     }
 
-    void followed(long fromMicros, long untilMicros) {
-        followed = new Span(fromMicros, untilMicros);
+    synchronized void notePause(String ticker, boolean paused, long nowMicros) {
+        Deque<Span> known = pauses.get(ticker);
+        boolean wasPaused = known != null && known.getLast().untilMicros == Long.MAX_VALUE;
+        if (paused && !wasPaused) {
+            add(ticker, new Span(nowMicros, Long.MAX_VALUE));
+        } else if (known != null && wasPaused && !paused) {
+            known.add(new Span(known.removeLast().fromMicros, nowMicros));
+        }
     }
 
-    synchronized void notePause(KalshiMarket market, long nowMicros) {
-        Span last = lastPauses.get(market.ticker());
-        boolean paused = market.deactivated();
-        if (last != null && last.untilMicros == Long.MAX_VALUE) {
-            lastPauses.put(market.ticker(), paused ? last : new Span(last.fromMicros, nowMicros));
-        } else if (paused) {
-            lastPauses.remove(market.ticker());
-            lastPauses.put(market.ticker(), new Span(nowMicros, Long.MAX_VALUE));
+    /** The stream has told of a pause's end, whose start may have been missed. */
+    synchronized void reactivated(String ticker, long nowMicros) {
+        notePause(ticker, false, nowMicros);
+        add(ticker, new Span(nowMicros - EVENT_TRAILS_MICROS, nowMicros));
+    }
+
+    private void add(String ticker, Span pause) {
+        Deque<Span> known = Objects.requireNonNullElseGet(pauses.remove(ticker), ArrayDeque::new);
+        known.add(pause);
+        if (known.size() > PAUSES_KEPT) {
+            known.remove();
         }
-        trim(lastPauses.keySet());
+        pauses.put(ticker, known);
+        trim(pauses.keySet());
     }
 
     /** A market can open again. */

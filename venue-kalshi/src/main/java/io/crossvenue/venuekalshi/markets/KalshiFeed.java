@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * about it, and in its turn.
  */
 public final class KalshiFeed implements FeedSession {
+    private static final String BOOKS = "orderbook_delta";
     private static final long BEAT_NS = 200 * Time.MILLIS;
     private static final long POLL_NS = 1_000 * Time.MILLIS;
     private static final long READ_AGAIN_NS = 300 * Time.MILLIS;
@@ -77,9 +78,6 @@ public final class KalshiFeed implements FeedSession {
 
     private Set<Integer> pausedExchanges = Set.of();
 
-    /** From then on, on the venue's clock, this connection has told of each close. */
-    private long followsFromMicros = Long.MAX_VALUE;
-
     /** By how much the last change trailed the engine when it was sent. */
     private long lagMicros;
 
@@ -91,8 +89,8 @@ public final class KalshiFeed implements FeedSession {
         this.router = router;
         loop = account.loop();
         reads = new RestPool(account, account.reads());
-        fees = new MarketFees(loop, reads, recentFees);
         stream = new KalshiStream(account, account.marketStream(), BEAT_NS, new Frames());
+        fees = new MarketFees(loop, reads, recentFees, stream::venueMicros);
     }
 
     @Override
@@ -243,7 +241,7 @@ public final class KalshiFeed implements FeedSession {
             }
         }
         if (!added.isEmpty()) {
-            stream.subscribe("orderbook_delta", subscription);
+            stream.subscribe(BOOKS, subscription);
             snapshotPollsLeft = SNAPSHOT_AWAITED_POLLS;
             fees.hurry();
         }
@@ -253,7 +251,7 @@ public final class KalshiFeed implements FeedSession {
         KalshiMarket market = book.news.current(stream.venueMicros());
         if (market != null) {
             facts.learn(market);
-            facts.notePause(market, stream.venueMicros());
+            facts.notePause(book.ticker, market.deactivated() && !book.news.justActivated(), stream.venueMicros());
         }
         book.describe(market == null ? null : market.unlessOn(pausedExchanges));
         return market;
@@ -261,13 +259,15 @@ public final class KalshiFeed implements FeedSession {
 
     /** A read so far may have come from the cache, and lack an event from before this connection. */
     private void doubtEarlyReads() {
-        followsFromMicros = stream.venueMicros();
         inTurn.stream().filter(MarketBook::described).forEach(this::needsReading);
     }
 
     /** The read that follows at once may be cached, so the market is read again with later polls. */
     private void lifecycleEvent(MarketBook book, JsonNode event) {
         book.news.heard(event, loop.nowNs());
+        if (MarketNews.activates(event)) {
+            facts.reactivated(book.ticker, stream.venueMicros());
+        }
         if (book.described()) {
             show(book);
         }
@@ -294,7 +294,6 @@ public final class KalshiFeed implements FeedSession {
                 long deliveredMicros = stream.venueMicros() - lagMicros * 3 / 2 - LAG_JITTER_MICROS;
                 // A lag that has just grown must not make the feed seem silent.
                 throughMicros = Math.max(Math.max(throughMicros, saidMicros + 1), deliveredMicros);
-                facts.followed(followsFromMicros, deliveredMicros);
             } else if (type.equals("event_fee_update")) {
                 fees.overridden(body);
             } else if (book != null && type.equals("orderbook_snapshot")) {
@@ -324,7 +323,8 @@ public final class KalshiFeed implements FeedSession {
 
         private void changed(MarketBook book, JsonNode body) {
             if (!book.change(body)) {
-                stream.close("a level of " + book.ticker + " went below zero");
+                // Not at once, since the mistake may be repeated.
+                loop.schedule(POLL_NS, () -> stream.askForSnapshot(BOOKS, book.ticker));
             } else if (body.hasNonNull("ts_ms")) {
                 throughMicros = body.path("ts_ms").asLong() * 1_000;
                 lagMicros = Math.max(0, stream.venueMicros() - throughMicros);

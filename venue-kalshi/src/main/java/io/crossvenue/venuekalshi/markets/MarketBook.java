@@ -8,6 +8,7 @@ import io.crossvenue.venuekalshi.wire.KalshiJson;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** One market's book. Kalshi sends changes and the router wants totals. The router sees it only while the market trades, and once its fee has been read. */
@@ -24,11 +25,13 @@ final class MarketBook {
     private @Nullable KalshiMarket market;
     private boolean hasSnapshot;
 
-    /** Its last snapshot could not be read, so it counts as paused. */
+    /** Its last snapshot, or a change since, could not be read, so it counts as paused. */
     private boolean malformed;
 
     private boolean feeRead;
     private @Nullable FeeSchedule fee;
+
+    private record Level(boolean bid, int price, long size) {}
 
     MarketBook(String ticker, FeedSession.Listener router) {
         this.ticker = ticker;
@@ -86,20 +89,39 @@ final class MarketBook {
         }
     }
 
-    /** Returns false if the change takes away more than there is, so that the book cannot be right. */
+    /** Returns false if the change has spoiled the book, which then needs a new snapshot. */
     boolean change(JsonNode body) {
         if (malformed) {
             return true;
         }
-        boolean bid = KalshiJson.text(body, "side").equals("yes");
-        int price = KalshiJson.price(body, "price_dollars");
-        Map<Integer, Long> side = bid ? bids : asks;
-        long size = side.merge(price, KalshiJson.size(body, "delta_fp"), Long::sum);
-        side.remove(price, 0L);
-        if (shown() && size >= 0) {
-            router.level(key, bid, price, size);
+        Level level = Malformed.or(Optional.<Level>empty(), ticker, () -> Optional.of(apply(body)))
+                .orElse(null);
+        malformed = level == null;
+        if (level == null) {
+            hasSnapshot = false;
+            if (described) {
+                show();
+            }
+        } else if (shown()) {
+            router.level(key, level.bid, level.price, level.size);
         }
-        return size >= 0;
+        return !malformed;
+    }
+
+    private Level apply(JsonNode change) {
+        String outcome = KalshiJson.text(change, "side");
+        Map<Integer, Long> side = switch (outcome) {
+            case "yes" -> bids;
+            case "no" -> asks;
+            default -> throw new IllegalArgumentException(outcome + " is not a side");
+        };
+        int price = KalshiJson.price(change, "price_dollars");
+        long size = side.merge(price, KalshiJson.size(change, "delta_fp"), Long::sum);
+        side.remove(price, 0L);
+        if (size < 0) {
+            throw new IllegalArgumentException("a level went below zero");
+        }
+        return new Level(outcome.equals("yes"), price, size);
     }
 
     private boolean shown() {

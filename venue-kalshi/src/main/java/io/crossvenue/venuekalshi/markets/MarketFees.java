@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -35,9 +36,14 @@ final class MarketFees {
 
     private static final int EARLY_READS = 4;
 
+    /** A higher fee counts so much sooner, for the children that are on their way when it takes effect. */
+    private static final long RISE_AHEAD_MICROS = 1_000_000;
+
     private final Loop loop;
     private final RecentFees recent;
     private final RestPool reads;
+    private final LongSupplier venueMicros;
+    private final FeeChanges changes;
     private final Map<String, Source> events = new LinkedHashMap<>();
     private final Map<String, Source> series = new LinkedHashMap<>();
     private int earlyReads;
@@ -48,8 +54,8 @@ final class MarketFees {
         final Set<MarketBook> books = new LinkedHashSet<>();
         long staleFromNs;
 
-        /** Until then a read may be older than what the stream has said. */
-        long streamedUntilNs;
+        /** Until then a read may be older than what the stream or the schedule has said. */
+        long toldUntilNs;
 
         boolean answered;
 
@@ -65,17 +71,30 @@ final class MarketFees {
         Source(String ticker, long nowNs) {
             this.ticker = ticker;
             staleFromNs = nowNs;
-            streamedUntilNs = nowNs;
+            toldUntilNs = nowNs;
         }
 
-        void read(JsonNode json, String suffix) {
+        void told(JsonNode json, String suffix, long nowNs) {
+            set(json, suffix);
+            toldUntilNs = nowNs + MarketNews.READS_TRAIL_NS;
+        }
+
+        void read(JsonNode json, String suffix, long nowNs) {
+            if (nowNs - toldUntilNs >= 0) {
+                set(json, suffix);
+            }
+        }
+
+        private void set(JsonNode json, String suffix) {
             JsonNode number = json.path("fee_multiplier" + suffix);
             type = json.path("fee_type" + suffix).textValue();
             multiplier = number.isNumber() ? number.decimalValue() : null;
         }
     }
 
-    MarketFees(Loop loop, RestPool reads, RecentFees recent) {
+    MarketFees(Loop loop, RestPool reads, RecentFees recent, LongSupplier venueMicros) {
+        this.venueMicros = venueMicros;
+        changes = new FeeChanges(loop, reads);
         this.loop = loop;
         this.reads = reads;
         this.recent = recent;
@@ -96,8 +115,7 @@ final class MarketFees {
     void overridden(JsonNode news) {
         Source event = events.get(news.path("event_ticker").asText());
         if (event != null) {
-            event.read(news, "_override");
-            event.streamedUntilNs = loop.nowNs() + MarketNews.READS_TRAIL_NS;
+            event.told(news, "_override", loop.nowNs());
             publish(event);
         }
     }
@@ -109,6 +127,7 @@ final class MarketFees {
     }
 
     void turn() {
+        applyChanges();
         List<Source> dueEvents = due(events, EVENTS_PER_READ);
         List<Source> dueSeries = due(series, 1);
         if (!dueSeries.isEmpty()
@@ -117,6 +136,27 @@ final class MarketFees {
         } else if (!dueEvents.isEmpty()) {
             readEvents(dueEvents);
         }
+        if (!series.isEmpty()) {
+            changes.readIfDue(this::applyChanges);
+        }
+    }
+
+    private void applyChanges() {
+        for (FeeChanges.Change change : changes.take(this::isDue)) {
+            Source one = series.get(change.series());
+            if (one != null) {
+                one.told(change.fee(), "", loop.nowNs());
+                publishEventsOf(one);
+            }
+        }
+    }
+
+    private boolean isDue(FeeChanges.Change change) {
+        Source one = series.get(change.series());
+        boolean rises = one != null
+                && one.multiplier != null
+                && change.fee().path("fee_multiplier").decimalValue().compareTo(one.multiplier) > 0;
+        return venueMicros.getAsLong() >= change.atMicros() - (rises ? RISE_AHEAD_MICROS : 0);
     }
 
     private void readEvents(List<Source> batch) {
@@ -125,9 +165,7 @@ final class MarketFees {
             for (JsonNode json : body.path("events")) {
                 Source event = events.get(json.path("event_ticker").asText());
                 if (event != null) {
-                    if (loop.nowNs() - event.streamedUntilNs >= 0) {
-                        event.read(json, "_override");
-                    }
+                    event.read(json, "_override", loop.nowNs());
                     String of = json.path("series_ticker").textValue();
                     event.series = of == null ? null : sourceIn(series, of);
                 }
@@ -138,9 +176,13 @@ final class MarketFees {
 
     private void readSeries(Source one) {
         read("/series" + RestPool.segment(one.ticker), List.of(one), body -> {
-            one.read(body.path("series"), "");
-            events.values().stream().filter(event -> one.equals(event.series)).forEach(this::publish);
+            one.read(body.path("series"), "", loop.nowNs());
+            publishEventsOf(one);
         });
+    }
+
+    private void publishEventsOf(Source one) {
+        events.values().stream().filter(event -> one.equals(event.series)).forEach(this::publish);
     }
 
     /** What fails goes to the back, so that it holds up nothing else. */

@@ -17,6 +17,8 @@ final class MarketNews {
     /** Kalshi says that a read can be several seconds old. */
     static final long READS_TRAIL_NS = 15_000 * Time.MILLIS;
 
+    private static final String ACTIVATED = "activated";
+
     /** The latest of each type, oldest first. */
     private final Map<String, Heard> events = new LinkedHashMap<>();
 
@@ -24,9 +26,21 @@ final class MarketNews {
 
     private record Heard(JsonNode event, long atNs) {}
 
-    void heard(JsonNode event, long nowNs) {
+    /** Kalshi documents two ways to say so. */
+    static boolean activates(JsonNode event) {
         String type = event.path("event_type").asText("");
-        if (type.equals("activated")) {
+        return type.equals(ACTIVATED)
+                || (type.equals("deactivated") && !event.path("is_deactivated").asBoolean(true));
+    }
+
+    /** Whether a pause that a read shows is one that the stream has just ended. */
+    boolean justActivated() {
+        return events.containsKey(ACTIVATED) && !events.containsKey("deactivated");
+    }
+
+    void heard(JsonNode event, long nowNs) {
+        String type = activates(event) ? ACTIVATED : event.path("event_type").asText("");
+        if (type.equals(ACTIVATED)) {
             events.keySet().retainAll(Set.of("price_level_structure_updated"));
         }
         events.remove(type);

@@ -61,7 +61,7 @@ final class CancelCauses {
     }
 
     boolean mayYetShowAClose(KalshiOrder order) {
-        return ofFeed.mayLackACloseAt(order.updatedMicros(), reads.nowMicros());
+        return FeedFacts.mayLackACloseAt(order.updatedMicros(), reads.nowMicros());
     }
 
     /** Runs the task once the groups and these markets have been read anew, or at once if there are no markets. */

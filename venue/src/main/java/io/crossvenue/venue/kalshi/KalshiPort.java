@@ -34,7 +34,8 @@ import java.util.regex.Pattern;
 /** One port that stands for Kalshi's trading host, its read host and its stream for users. It routes each call. */
 public final class KalshiPort implements OrderPort {
     private static final int CONNECTIONS_MAX = 4_096;
-    private static final Pattern ID = Pattern.compile("(?<=/orders/|/order_groups/|/series/)(?!create)[^/]+");
+    private static final Pattern ID =
+            Pattern.compile("(?<=/orders/|/order_groups/|/series/)(?!create|fee_changes)[^/]+");
 
     final DeskKey key;
     final AccountOrders orders;
@@ -139,6 +140,7 @@ public final class KalshiPort implements OrderPort {
             case "GET /markets" -> query(call, id, () -> markets.markets(call));
             case "GET /events" -> query(call, id, () -> markets.events(call));
             case "GET /series/ID" -> query(call, id, () -> markets.series(id));
+            case "GET /series/fee_changes" -> query(call, id, MarketReads::feeChanges);
             case "GET /exchange/status" -> query(call, id, markets::status);
             case "GET /exchange/user_data_timestamp" ->
                 query(call, id, () -> KalshiJson.object().put("as_of_time", KalshiJson.timeText(orders.asOfMicros())));

@@ -163,6 +163,13 @@ final class MarketReads {
         return KalshiJson.object().set("series", series);
     }
 
+    /** A change of this venue's fee is never scheduled. */
+    static JsonNode feeChanges() {
+        ObjectNode json = KalshiJson.object();
+        json.putArray("series_fee_change_arr");
+        return json;
+    }
+
     private String eventOf(int contract) {
         return feed.books().listings().of(contract).fee() == null ? EVENT : EVENT + contract;
     }

@@ -108,6 +108,11 @@ public final class MarketStream implements Subscriber, HttpLink.Peer {
         JsonNode command = KalshiJson.parse(frame);
         if (command.path("cmd").asText().equals("subscribe") && comesTooFast()) {
             channels.refuse(command, 27, "Too many requests");
+        } else if (asksForSnapshots(command)) {
+            command.at("/params/market_tickers")
+                    .forEach(ticker -> byKey.stream()
+                            .filter(market -> market.ticker.equals(ticker.asText()) && market.snapshot == null)
+                            .forEach(this::snapshotAgain));
         } else if (channels.obey(command).contains(BOOKS)) {
             yesPrices = byKey.isEmpty() ? command.at("/params/use_yes_price").asBoolean() : yesPrices;
             command.at("/params/market_tickers").forEach(this::add);
@@ -128,29 +133,56 @@ public final class MarketStream implements Subscriber, HttpLink.Peer {
             event(market, "close_date_updated")
                     .put("close_ts", context.clock().fromTrue(loop.wallMicros()) / 1_000_000);
         }
-        ObjectNode snapshot = market.message();
         market.sizes.clear();
+        startSnapshot(market);
+    }
+
+    private boolean asksForSnapshots(JsonNode command) {
+        return command.path("cmd").asText().equals("update_subscription")
+                && command.at("/params/action").asText().equals("get_snapshot")
+                && command.at("/params/sids/0").asInt() == channels.sid(BOOKS);
+    }
+
+    private void snapshotAgain(Shown market) {
+        ObjectNode snapshot = startSnapshot(market);
+        market.sizes.forEach((price, size) -> {
+            if (size > 0) {
+                addLevel(snapshot, price > 0, Math.abs(price), size);
+            }
+        });
+        market.snapshot = null; // What follows in this batch is a change to it.
+    }
+
+    private ObjectNode startSnapshot(Shown market) {
+        ObjectNode snapshot = market.message();
         market.snapshot = snapshot;
         entries.add(venueMicros -> {
             market.snapshot = null;
             channels.publish(BOOKS, "orderbook_snapshot", ++bookSequence, snapshot);
         });
+        return snapshot;
+    }
+
+    private void addLevel(ObjectNode snapshot, boolean bid, int price, long size) {
+        snapshot.withArray(bid ? "yes_dollars_fp" : "no_dollars_fp")
+                .addArray()
+                .add(dollars(bid, price))
+                .add(KalshiJson.sizeText(size));
+    }
+
+    private String dollars(boolean bid, int price) {
+        return KalshiJson.priceText(bid || yesPrices ? price : Books.DOLLAR - price);
     }
 
     @Override
     public void level(int key, boolean bid, int price, long size) {
         Shown market = byKey.get(key);
         long change = size - Objects.requireNonNullElse(market.sizes.put(bid ? price : -price, size), 0L);
-        String dollars = KalshiJson.priceText(bid || yesPrices ? price : Books.DOLLAR - price);
         if (market.snapshot != null) {
-            market.snapshot
-                    .withArray(bid ? "yes_dollars_fp" : "no_dollars_fp")
-                    .addArray()
-                    .add(dollars)
-                    .add(KalshiJson.sizeText(size));
+            addLevel(market.snapshot, bid, price, size);
         } else if (change != 0) {
             ObjectNode delta = market.message()
-                    .put("price_dollars", dollars)
+                    .put("price_dollars", dollars(bid, price))
                     .put("delta_fp", KalshiJson.sizeText(change))
                     .put("side", bid ? "yes" : "no");
             entries.add(venueMicros ->

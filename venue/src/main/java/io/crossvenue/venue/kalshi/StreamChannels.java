@@ -57,7 +57,7 @@ final class StreamChannels {
         return List.of();
     }
 
-    private int sid(String channel) {
+    int sid(String channel) {
         return served.indexOf(channel) + 1;
     }
 
