@@ -44,9 +44,9 @@ A model-run tester then took three real routers with two shards through these, u
 A witness is sound if its life has made no promise beyond the write that it names. We show that at most one usable copy exists, and that its life promises nothing while a peer has it.
 
 1. B leaves Raft, waits for its last sync, and retires its own witness. Only then does it send the testimony, once and to one peer. So B cannot go on with that life by itself.
-2. A notes it beside its own witness, in memory, which no restore brings back. A notes the first asker's random name before it answers, and answers no other. So one process at most gets it, and that one takes only the first answer to the name.
+2. A notes it beside its own witness, in memory, which no restore brings back. A notes the first asker's random name before it answers, and answers no other. The name is kept in the memory of B's machine, and is deleted before an answer is used. So one process at most uses the deposit, and only once.
 3. That process uses it only if it vouches for the disk, as its own would have. From then on it is an ordinary witness.
-4. B may begin a new life by a recovery that A never hears of, if there are five replicas. The deposit is then that of an old machine that returns, which [generations](majority-recovery.md) shut out.
+4. B may begin a new life by a recovery that A never hears of, if there are five replicas. The deposit is then that of an old machine that returns, which [generations](majority-recovery.md) shut out. It [never replaces a later life's witness, and proves nothing in a recovery](bugs/stale-deposit-hides-a-loss.md).
 5. A recovering replica keeps other replicas' claims only in memory, and must not forget them by going back to its old life. A process that has taken or made a claim therefore does not use the deposit.
    An earlier process may have answered one. But a recovering replica's answer counts only if all the others answer too, and A drops its deposits when it takes a claim or makes one.
    If A gave the witness back before that, the earlier process had ended before the recovery's last round, so its answer is dropped and B is asked again.
@@ -61,7 +61,7 @@ Each change keeps the rule that at most one usable copy exists, and that its lif
 | A peer was in reach, but its disk had hung. | B counts only peers that vote and sync when asked. | This decides only whether the witness moves. |
 | A move was waiting. | B leaves its witness all the same. | A move could always begin just after the deposit. B's own witness is retired, so B bequeaths nothing, and its heir recovers into a new generation. If the step comes while B is leaving Raft, B bequeaths and deposits nothing. |
 | A recovering peer asked B a question first. | Only a question with a claim bars the deposit. | A recovery ends only on answers from processes that have taken its claim. B closes those links before it goes back to its old life, which drops its answer. |
-| A's answer was lost. | A repeats it to the same name. | The name lives in one process, which forgets it with the first answer. A claim still makes A drop the note. |
+| A's answer was lost. | A repeats it to the same name, also for B's next process. | The name lives in one machine's memory, and is deleted with the first answer. A claim still makes A drop the note. |
 | B started on the wrong folder. | B becomes the keeper of its own deposit. | The note is in memory, is deleted before use, and is dropped at a claim, like A's. |
 
 Writing an unfitting deposit as B's own witness looked simpler. But with five replicas it may be from a life that has since been replaced, and B would then count as knowing all that it had ever acknowledged.

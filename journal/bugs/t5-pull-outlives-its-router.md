@@ -10,6 +10,8 @@
 
 A tester of that fix found that an empty disk made the router deny its pull, and suspected the same of its retirement and of a venue that the pull had missed. Only the folders from before the outage now count, and a live child speaks only for its own venue.
 
+With a lasting witness, a reboot onto an old disk still forgot the pull, although that device was at hand. The kill request is now noted there too.
+
 **Cost.** If a disk was lost in the outage, older orders with no live child wait for an operator. With a router still away, they wait for one list. If no child has outlasted the outage, they wait for that router or an operator.
 
 **Test.** `PullOutlivesItsRouterTest`, and `CancelLogTest.aRecalledChildThatAPullMayHaveCancelledWaitsForASignFromItsOwnVenue`.

@@ -247,6 +247,87 @@ class RebootTest {
         }
     }
 
+    @Test
+    void soIsOneWhoseAskerDies() {
+        for (int step = 0; step < 200; step++) {
+            cluster = running(1, Cluster.SMALL);
+            stop(1);
+            Storage.Image atTheStop = cluster.machine(1).disk().copy();
+            reboot(1);
+            int[] left = {step};
+            cluster.world.runUntil(() -> left[0]-- <= 0, Cluster.PATIENCE);
+            cluster.host(1).kill();
+            cluster.start(1);
+
+            cluster.commit(5).host(1).kill();
+            cluster.machine(1).disk().restore(atTheStop);
+            cluster.start(1);
+            assertThat(cluster.commitsAnything()).as("step %d", step).isFalse();
+        }
+    }
+
+    @Test
+    void aDepositFromAnEarlierLifeDoesNotReplaceTheWitnessOfALaterOne() {
+        loseEntriesBehindAStaleDeposit(false);
+
+        assertThat(cluster.status(1).waitingFor()).contains("which this router once synced");
+    }
+
+    @Test
+    void norDoesItHideThatEntriesMayBeLostIfThatWitnessIsGone() {
+        loseEntriesBehindAStaleDeposit(true);
+
+        assertThat(cluster.ledger(4).replica.lossWarnings())
+                .anyMatch(warning -> warning.text().startsWith("Routers [1, 2, 3] started with nothing to show"));
+    }
+
+    /** Router 0 keeps the deposit, and is cut off while router 1 recovers. Only routers 1 to 3 get the last entries. */
+    private void loseEntriesBehindAStaleDeposit(boolean rebootsAgain) {
+        cluster = new Cluster(1, 5, 1, 5, Cluster.SMALL).startAll().commit(50).warm();
+        cluster.host(3).kill();
+        cluster.host(4).kill();
+        cluster.commit(10).warm();
+        stop(1);
+        Storage.Image atTheStop = cluster.machine(1).disk().copy();
+        cluster.run(0).replication.peers().isolate(true);
+        List.of(3, 4).forEach(cluster::start);
+        reboot(1);
+        cluster.await(() -> cluster.hasRecovered(1));
+        cluster.warm().host(4).kill();
+        cluster.commit(10).host(1).kill();
+
+        if (rebootsAgain) {
+            cluster.machine(1).powerOff();
+        }
+        cluster.machine(1).disk().restore(atTheStop);
+        for (int router : List.of(2, 3)) {
+            cluster.machine(router).powerOff();
+            cluster.machine(router).disk().erase();
+        }
+        cluster.run(0).replication.peers().isolate(false);
+        cluster.start(1);
+        cluster.warm();
+        List.of(2, 3, 4).forEach(cluster::start);
+        cluster.warm();
+    }
+
+    @Test
+    void aVouchGoesOnWithoutAPeerThatIsLinkedButWhoseDiskHasHung() {
+        cluster = Cluster.running(3).warm();
+        cluster.machine(2).disk().setSyncDelay(Delay.micros(600_000_000, 600_000_000));
+        cluster.commit(10);
+        reboot(1);
+        cluster.vouch(1, 2);
+        assertThat(cluster.commitsAnything())
+                .as("a disk that is only slow is waited for")
+                .isFalse();
+
+        cluster.commit(10);
+
+        assertThat(cluster.ledger(0).replica.lossWarnings())
+                .anyMatch(warning -> warning.text().contains("without routers [2]"));
+    }
+
     private void stop(int router) {
         cluster.await(cluster.run(router).replication.depositWitnesses()::isDone);
         cluster.host(router).kill();

@@ -78,6 +78,7 @@ final class ScriptedFront implements Front {
             () -> CompletableFuture.completedFuture(new Accepted(order(1, "first", 0), true));
     volatile Function<Cursor, CompletableFuture<Page>> onOpenPage = from -> page(null);
     final BlockingQueue<OrderRef> cancelled = new LinkedBlockingQueue<>();
+    final BlockingQueue<IntactStarts> waivers = new LinkedBlockingQueue<>();
     final BlockingQueue<Timing> timings = new LinkedBlockingQueue<>();
     volatile long askedTradedSinceMicros;
     volatile Supplier<CompletableFuture<MergedBook>> onBook = () -> refuse(Refusal.Kind.UNAVAILABLE);
@@ -415,7 +416,8 @@ final class ScriptedFront implements Front {
 
     @Override
     public CompletableFuture<?> waive(String by, String venue, IntactStarts intact, Timing timing) {
-        return refuse(Refusal.Kind.UNAVAILABLE);
+        waivers.add(intact);
+        return CompletableFuture.completedFuture(true);
     }
 
     @Override

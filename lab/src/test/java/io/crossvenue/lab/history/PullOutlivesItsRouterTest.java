@@ -20,6 +20,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -176,6 +177,34 @@ class PullOutlivesItsRouterTest {
         assertSoftly(promise -> promise.assertThat(routers.liveAtVenue()).isZero());
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void withALastingWitnessItDoesAndIsTakenOnlyOnce(boolean ownDiskAndRequestDeleted) {
+        third.file.lastingWitnessDir = Storage.SECOND_DEVICE;
+        third.host.kill();
+        third.start();
+        routers.awaitReady();
+        place(State.RECALLED);
+        Storage.Image old = third.machine.disk().copy();
+        outage(Loss.CRASH, true);
+
+        third.machine.powerOff();
+        if (ownDiskAndRequestDeleted) {
+            third.machine.start().disk().delete(Path.of("/data/pull/kill-request"));
+        } else {
+            third.machine.disk().restore(old);
+        }
+        third.start();
+        routers.runFor(10_000);
+
+        assertThat(routers.liveAtVenue()).isEqualTo(ownDiskAndRequestDeleted ? 1 : 0);
+        routers.ask(front -> front.change("ops", new DeskChange.SetKill(Kill.DESK, false)));
+        third.machine.powerOff();
+        third.start();
+        routers.runFor(10_000);
+        assertThat(routers.ask(front -> front.health(0)).kills()).isEmpty();
+    }
+
     @Test
     @ExpectedToFail(value = "journal/possible-pulls.md", withExceptions = MultipleFailuresError.class)
     void noNewOrderTradesAfterAPull() {
@@ -265,6 +294,61 @@ class PullOutlivesItsRouterTest {
 
         routers.await(() -> routers.liveAtVenue() == 1);
         assertThat(third.leads()).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 0", "false, 30", "false, 60", "true, 0", "true, 30"})
+    void norDoesItsPauseOrRestartIfTheLeaderDiesAsItReturns(boolean restarts, int millisBetween) {
+        Routers.Node leader = routers.leader();
+        routers.runFor(6_000);
+        routers.play(new VenueEvent.Cut(6.0));
+        routers.result(leader.send(front -> front.submit(Routers.key("o"), Routers.RESTING)));
+        routers.runFor(200);
+        if (restarts) {
+            third.host.kill();
+            third.start();
+        } else {
+            third.host.pause();
+            routers.runFor(4_000);
+            third.host.resume();
+        }
+        routers.runFor(millisBetween);
+
+        leader.host.kill();
+        routers.leader().router.handOverTo(third.id);
+
+        routers.await(() -> routers.liveAtVenue() == 1);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/possible-pulls.md", withExceptions = MultipleFailuresError.class)
+    void ordersGoOnAfterAFullRestartInWhichARouterHasANewPeerAddress() {
+        place(State.NO_CHILD);
+        routers.nodes.forEach(node -> node.host.kill());
+
+        routers.nodes.forEach(node -> node.file.movedPeer = third.id);
+        routers.nodes.forEach(Routers.Node::start);
+        routers.awaitReady();
+        routers.runFor(10_000);
+
+        assertSoftly(promise -> promise.assertThat(routers.order("o").hold()).isNotEqualTo(Hold.POSSIBLE_PULL));
+    }
+
+    @Test
+    void retiringTheRouterThatPulledFreesNoOrder() {
+        routers = Routers.spread(1, 1, 4);
+        third = routers.nodes.get(2);
+        place(State.RECALLED);
+        outage(Loss.CRASH, true);
+
+        routers.result(routers.leader().router.placementKeeper().change(now -> PlacementPlanner.retire(now, third.id)));
+        routers.await(() -> !routers.nodes.get(0).router.placement().inUse().contains(third.id));
+        routers.runFor(10_000);
+
+        assertThat(routers.liveAtVenue()).isZero();
+        assertThat(routers.order("o").hold()).isEqualTo(Hold.POSSIBLE_PULL);
+        third.start();
+        routers.await(() -> routers.ask(front -> front.health(0)).kills().contains(Kill.DESK));
     }
 
     @Test

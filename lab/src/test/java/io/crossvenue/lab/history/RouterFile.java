@@ -27,6 +27,12 @@ final class RouterFile {
     /** From its next start, its file gives closed ports for its peers. */
     boolean cannotDial;
 
+    /** From its next start, its file gives this router another peer port. */
+    int movedPeer = -1;
+
+    /** From its next start. */
+    Path lastingWitnessDir;
+
     boolean lacksFirstDesk;
 
     /** From its next start, in place of the usual one. */
@@ -92,7 +98,7 @@ final class RouterFile {
         Membership listed = all.membership();
         int id = listed.self();
         List<Address> peers = IntStream.range(0, listed.routers().size())
-                .mapToObj(peer -> cannotDial && peer != id
+                .mapToObj(peer -> peer == movedPeer || (cannotDial && peer != id)
                         ? new Address("r" + peer, 2)
                         : listed.routers().get(peer))
                 .toList();
@@ -101,7 +107,9 @@ final class RouterFile {
                 all.dataDir(),
                 all.witnessDir(),
                 all.peerTls(),
-                all.replication(),
+                lastingWitnessDir == null
+                        ? all.replication()
+                        : all.replication().withLastingWitnessDir(lastingWitnessDir),
                 all.venues().stream()
                         .map(venue -> new RouterSettings.VenueEndpoint(
                                 logonName == null

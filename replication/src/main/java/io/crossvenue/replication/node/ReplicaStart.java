@@ -212,15 +212,17 @@ final class ReplicaStart {
             inheritance.start(() -> recover(found));
         } else {
             recover(found);
-            deposits.askBack(testimony -> witnessReturned(testimony, stored));
+            deposits.askBack(testimony -> witnessReturned(testimony, found));
         }
     }
 
-    private void witnessReturned(Witness.Testimony testimony, StoredLog stored) {
-        if (recovery == null || recovery.hasPromised() || witness.isLasting()) {
+    private void witnessReturned(Witness.Testimony testimony, Found found) {
+        // With five replicas, a keeper can miss the recovery that ended the deposit's life.
+        boolean outlived = found.testimony != null && found.testimony.generation() > testimony.generation();
+        if (outlived || recovery == null || recovery.hasPromised() || witness.isLasting()) {
             return;
         }
-        if (!testimony.vouchesFor(stored, group.rank())) {
+        if (!testimony.vouchesFor(found.stored, group.rank())) {
             deposits.hold(testimony); // The right volume may yet be mounted.
         } else {
             LOG.info("Shard {}: a peer has kept its witness, which vouches for its disk", group.shard());

@@ -228,9 +228,18 @@ public final class Replication implements AutoCloseable {
         return seat;
     }
 
-    /** A note that outlasts this router's process and disk, but no reboot. Ask once the identity is known. */
-    public WitnessNote note(String kind) {
-        return new Witness(host.memory(), witnessDir, Objects.requireNonNull(cluster), membership.self(), 0).note(kind);
+    /**
+     * Each place for a note that outlasts this router's process and disk. Only that beside a lasting witness outlasts a reboot.
+     * Ask once the identity is known.
+     */
+    public List<WitnessNote> notes(String kind) {
+        Witness witness = new Witness(host.memory(), witnessDir, Objects.requireNonNull(cluster), membership.self(), 0);
+        Path lasting = options.lastingWitnessDir();
+        return lasting == null
+                ? List.of(witness.note(kind))
+                : List.of(
+                        witness.note(kind),
+                        witness.lastingNote(kind, host.disk(), lasting, host.newWorker(kind + "-note")));
     }
 
     /** What to show for each of this router's replicas until the identity is known. Any thread may call it. */

@@ -70,6 +70,8 @@ public final class Recovery implements RecoveryResponder.Source {
     private boolean answered;
     private boolean tookAClaim;
     private boolean awaitedByPeer;
+    /** A peer knows of a later life than the witness's, which may have acknowledged more. */
+    private boolean witnessOutlived;
     /** The serial of the loss that this recovery has declared, or 0. */
     private long declaredLoss;
 
@@ -208,7 +210,7 @@ public final class Recovery implements RecoveryResponder.Source {
                     own.condition(),
                     testimony.last(),
                     testimony.commitIndex(),
-                    DurableState.Phase.WITNESSED);
+                    witnessOutlived ? DurableState.Phase.UNWITNESSED : DurableState.Phase.WITNESSED);
         }
         // What another machine acknowledged under this number is on neither this disk nor this witness.
         StoredLog.Condition condition = port.wasReplaced() && own.condition() == StoredLog.Condition.INTACT
@@ -238,6 +240,7 @@ public final class Recovery implements RecoveryResponder.Source {
                 Heir.renounce(witness);
                 WitnessDeposits.dropAll(group, witness);
                 witness.retire(); // Its generation is about to be shut out, even if the right disk is then put back.
+                witnessOutlived |= testimony != null && generationOf(group.self()) > testimony.generation();
                 claim = Generations.claimAbove(generationOf(group.self()), wallMicros(), random);
                 hardState = hardState.withGeneration(group.rank(), claim);
                 ask();
@@ -260,7 +263,7 @@ public final class Recovery implements RecoveryResponder.Source {
 
     private RecoveryResponses responses(NavigableMap<Integer, DurableState> answers) {
         Set<Integer> excused =
-                vouched.stream().filter(router -> !rounds.isLinked(router)).collect(Collectors.toSet());
+                vouched.stream().filter(router -> !rounds.mayAnswer(router)).collect(Collectors.toSet());
         return new RecoveryResponses(group, hardState, answers, excused);
     }
 

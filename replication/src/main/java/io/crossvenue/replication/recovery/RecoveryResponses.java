@@ -12,7 +12,7 @@ import java.util.TreeMap;
  * The other replicas' answers in one round, and whether they are enough to recover from.
  *
  * @param known the newest generations that anyone has told of
- * @param excused routers that an operator has vouched away, and that cannot be reached
+ * @param excused routers that an operator has vouched away, and that cannot be reached or have long been silent
  */
 record RecoveryResponses(
         ReplicaGroup group, HardState known, NavigableMap<Integer, DurableState> answers, Set<Integer> excused) {

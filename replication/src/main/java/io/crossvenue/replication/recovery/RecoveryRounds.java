@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Puts a question to the other replicas, round after round. All that a peer has said is dropped with its link. */
 final class RecoveryRounds {
+    /** A peer answers only once its disk has synced, and keeps its link if that disk hangs. */
+    private static final long OVERDUE_NS = TimeUnit.SECONDS.toNanos(10);
+
     private final ReplicaGroup group;
     private final IntToLongFunction generations;
     private final Listener listener;
@@ -30,7 +34,7 @@ final class RecoveryRounds {
         /** Comes before the answer is counted. */
         void heard(DurableState durableState);
 
-        /** An answer has come, or a link has closed. */
+        /** An answer has come or is overdue, or a link has closed. */
         void changed();
     }
 
@@ -67,6 +71,12 @@ final class RecoveryRounds {
         return linked.containsKey(router);
     }
 
+    /** Whether the router is linked, and no answer of its is overdue. */
+    boolean mayAnswer(int router) {
+        Peer peer = linked.get(router);
+        return peer != null && peer.silentNs < OVERDUE_NS;
+    }
+
     NavigableMap<Integer, DurableState> answers() {
         return answersOf(peer -> true);
     }
@@ -101,7 +111,7 @@ final class RecoveryRounds {
     /** While a round waits, a peer that has answered may finish its own recovery, and then it counts for more. */
     private void refresh() {
         if (!closed) {
-            List.copyOf(linked.values()).stream().filter(peer -> !peer.owes).forEach(Peer::ask);
+            List.copyOf(linked.values()).forEach(Peer::beat);
             group.loop().schedule(group.beatNs(), this::refresh);
         }
     }
@@ -111,6 +121,9 @@ final class RecoveryRounds {
         private @Nullable Link link;
         private @Nullable DurableState answer;
         private long clockLeadMicros;
+        /** Counted in beats, so that a stall of this replica adds nothing. */
+        private long silentNs;
+
         private boolean owes;
         private boolean confirms;
 
@@ -121,6 +134,7 @@ final class RecoveryRounds {
         @Override
         public void opened(Link opened) {
             link = opened;
+            silentNs = 0;
             linked.put(router, this);
             ask();
         }
@@ -129,6 +143,7 @@ final class RecoveryRounds {
         public void received(byte[] frame) {
             RecoveryResponse received =
                     RecoveryResponse.decode(frame, group.membership().replicas());
+            silentNs = 0;
             if (received.round() == round && !closed) {
                 listener.heard(received.durableState());
                 answer = received.durableState();
@@ -145,6 +160,15 @@ final class RecoveryRounds {
             answer = null;
             confirms = false;
             listener.changed();
+        }
+
+        void beat() {
+            silentNs += group.beatNs();
+            if (!owes) {
+                ask();
+            } else if (silentNs >= OVERDUE_NS) {
+                listener.changed();
+            }
         }
 
         void ask() {

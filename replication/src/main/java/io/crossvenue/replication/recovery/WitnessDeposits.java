@@ -68,16 +68,23 @@ public final class WitnessDeposits {
 
     /**
      * Asks every peer, as soon as it is in reach, until {@link #stopAsking}. An answer can be lost, so the keeper repeats it to
-     * the same name. That name is given up with the first answer that arrives.
+     * the same name. That name outlasts the process, and is given up with the first answer that arrives.
      */
     public void askBack(Consumer<Witness.Testimony> found) {
+        if (group.others().isEmpty()) {
+            return;
+        }
         if (askingName == 0) {
-            askingName = group.host().newRandom().nextLong() | 1;
+            Long inherited = nameNote().read(ByteBuffer::getLong);
+            askingName =
+                    inherited != null ? inherited : group.host().newRandom().nextLong() | 1;
         }
         long name = askingName;
+        nameNote().write(Long.BYTES, to -> to.putLong(name));
         BiConsumer<Link, byte[]> answered = (link, frame) -> {
             if (frame.length > WORD.length && askingName == name) {
                 askingName = 0;
+                nameNote().delete();
                 found.accept(Witness.Testimony.decode(frame));
             }
         };
@@ -101,6 +108,7 @@ public final class WitnessDeposits {
     public void stopAsking() {
         asking.forEach(Redial::stop);
         asking.clear();
+        nameNote().delete();
     }
 
     /** For a keeper that takes a recovery's claim, or makes one. A depositor may answer it too, and must not go back to before that. */
@@ -122,6 +130,10 @@ public final class WitnessDeposits {
             kept.put(note);
         }
         link.send(kept != null && kept.asker == asker ? kept.testimony.encode() : WORD);
+    }
+
+    private WitnessNote nameNote() {
+        return witness.note("asker");
     }
 
     private static WitnessNote noteOf(Witness keepers, int router) {

@@ -16,11 +16,11 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,7 +50,7 @@ final class KillRequest {
     /** How many requests the cluster has taken. */
     private int taken;
 
-    private @Nullable WitnessNote note;
+    private List<WitnessNote> notes = List.of();
 
     /** @param mark names an empty file that was saved with the request; 0 if none was */
     private record Noted(long mark, String operator) {}
@@ -77,15 +77,19 @@ final class KillRequest {
     }
 
     /** Takes up a request that the disk has lost, or never took. An operator who deletes the file leaves its mark. */
-    void keepIn(WitnessNote kept) {
-        note = kept;
-        Noted noted = kept.read(
-                from -> new Noted(from.getLong(), new String(BinaryFields.bytes(from), StandardCharsets.UTF_8)));
+    void keepIn(List<WitnessNote> kept) {
+        notes = kept;
+        Noted noted = kept.stream()
+                .map(note -> note.read(from ->
+                        new Noted(from.getLong(), new String(BinaryFields.bytes(from), StandardCharsets.UTF_8))))
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
         if (noted != null && !foundAtStart.contains(MARK + noted.mark)) {
             start(noted.operator);
             save(noted.operator, failure -> {});
-        } else if (by.isEmpty()) {
-            kept.delete();
+        } else if (noted != null && by.isEmpty()) {
+            kept.forEach(WitnessNote::delete);
         }
     }
 
@@ -126,7 +130,7 @@ final class KillRequest {
 
     private void note(Noted noted) {
         byte[] operator = noted.operator.getBytes(StandardCharsets.UTF_8);
-        if (note != null) {
+        for (WitnessNote note : notes) {
             note.write(
                     Long.BYTES + Integer.BYTES + operator.length,
                     to -> BinaryFields.putBytes(to.putLong(noted.mark), operator));
@@ -186,9 +190,7 @@ final class KillRequest {
                 LOG.warn("The desk's kill switch is on, after a {}", by);
                 by = "";
                 taken++;
-                if (note != null) {
-                    note.delete();
-                }
+                notes.forEach(WitnessNote::delete);
                 pending.accept(false);
                 worker.execute(this::delete);
             } else {

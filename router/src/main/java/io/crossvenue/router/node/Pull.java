@@ -44,8 +44,8 @@ final class Pull {
         known = new KnownVenues(context.host(), context.settings().dataDir());
     }
 
-    void keepRequestIn(WitnessNote note) {
-        killRequest.keepIn(note);
+    void keepRequestIn(List<WitnessNote> notes) {
+        killRequest.keepIn(notes);
     }
 
     void deskHeard(Desk desk) {

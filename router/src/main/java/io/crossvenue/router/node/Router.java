@@ -114,7 +114,7 @@ public final class Router {
         pull = new Pull(context, control, this::deskFront);
         followDesk(control, pull::deskHeard);
         whenIdentified(control, cluster -> {
-            pull.keepRequestIn(replication.note("pull"));
+            pull.keepRequestIn(replication.notes("pull"));
             context.clock().link(replication.peers(), replication.seat());
         });
         CurrentPlacement placement = replication.peers().placement();

@@ -8,6 +8,7 @@ import io.crossvenue.replication.peer.Peers;
 import io.crossvenue.router.Codec;
 import io.crossvenue.router.call.Inbox;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 
@@ -27,7 +28,8 @@ final class OutageWatch {
 
     /**
      * A follower's question, which a leader returns only if it has its majority. What a follower believes without asking may be
-     * from before a pause, or come from a leader that can commit nothing.
+     * from before a pause, or come from a leader that can commit nothing. Any other replica returns it only if it has seen no
+     * outage, and dates it back to its own last word from a leader.
      */
     record Inquiry(long askedNs, boolean handled) {}
 
@@ -60,11 +62,15 @@ final class OutageWatch {
         if (look()) {
             duringOutage.run();
         }
-        Link leader = peers.get(status.get().leader());
-        if (leader != null) {
-            leader.send(Codec.encode(new Inquiry(loop.nowNs(), false)));
-        }
+        int leader = status.get().leader();
+        List.copyOf(peers.values()).stream()
+                .filter(peer -> unhandled || peer.router() == leader)
+                .forEach(this::ask);
         loop.schedule(LOOK_NS, this::tick);
+    }
+
+    private void ask(Link peer) {
+        peer.send(Codec.encode(new Inquiry(loop.nowNs(), false)));
     }
 
     /** Returns whether an outage has lasted until now. */
@@ -97,12 +103,14 @@ final class OutageWatch {
         @Override
         protected void linked(Link link) {
             peers.put(link.router(), link);
+            ask(link); // This replica may be about to lead.
         }
 
         @Override
         protected void received(Link link, Inquiry answer) {
-            unhandled = !answer.handled && (unhandled || hasLasted());
-            ledAtNs = Math.max(ledAtNs, answer.askedNs); // If the answer is old, the next look finds the outage again.
+            boolean ruledOut = answer.handled && loop.nowNs() - answer.askedNs < OUTAGE_NS;
+            unhandled = !ruledOut && (unhandled || hasLasted());
+            ledAtNs = Math.max(ledAtNs, answer.askedNs);
         }
 
         @Override
@@ -121,8 +129,11 @@ final class OutageWatch {
 
         @Override
         protected void received(Link link, Inquiry question) {
+            boolean handled = !unhandled && !hasLasted();
             if (leadsAMajority()) {
-                link.send(Codec.encode(new Inquiry(question.askedNs, !unhandled && !hasLasted())));
+                link.send(Codec.encode(new Inquiry(question.askedNs, handled)));
+            } else if (handled) {
+                link.send(Codec.encode(new Inquiry(question.askedNs - (loop.nowNs() - ledAtNs), true)));
             }
         }
 
