@@ -29,7 +29,8 @@
 | `workForMs: 0` is routed again after a reject for cash over carried size | Read. Kept. [Both other choices were tried](../bugs/carried-size-needs-cash.md): one sold at 0.75 beside a bid of 0.85, and the other filled nothing. The order still waits for no size. |
 | `payForSpeed` paid for the slower venue for 10 s after one slow trip | Read, not run. It is likely: a venue that is given up gets no child, so its one slow trip stands until it is 10 s old. |
 | Retiring the router that pulled; the timer of `CancelsByHand`; a recurring throw | Not tried. |
-| Unpaced small children; reductions that starve children; turns at sessions through a failover; children that a whole-second venue ends early | Not tried. |
+| Unpaced small children; reductions that starve children; turns at sessions through a failover | Not tried. |
+| Children that a whole-second venue ends early | Ran. [Fixed](../bugs/last-second-on-another-venue.md). |
 | Seen once each: 300 paid 0.58 under `cancel-new`; bites of 0.69; two orders just worse than their quotes | Not tried. |
 | Seeds 73004725, 73006451, 72200458 and 72200493 | Ran. All four pass. We did not check that each still takes its old course. |
 | The price audit's excuses, and a router that pays for speed without saying so | Not tried. Nor were [the paired prices](../price-against-0.5.0.md) measured again. |

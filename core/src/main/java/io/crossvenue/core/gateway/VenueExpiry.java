@@ -95,9 +95,18 @@ public final class VenueExpiry {
         long expiry = order.terms().expireAtMicros() == 0 ? 0 : expiry(onVenueClock(order.terms()), true);
         return expiry == 0
                 ? !needsExpiry
+                        && !losesItsLastSecond(order)
                         && !cancelDue(order)
                         && !arrivesAfter(order.terms().expireAtMicros())
                 : expiry - timing.venueMicros(time.nowNs()) > timing.quickRoundTripNs(time.nowNs()) / 1_000;
+    }
+
+    /** A venue that rounds expiries down ends a whole crowd at once, too late for its replacements to be withdrawn at a pace. */
+    private boolean losesItsLastSecond(Order order) {
+        return order.terms().expiredAt(time.latestMicros() + Guarantees.EXPIRY_STEP_MAX_MICROS + 2 * SLACK_MICROS)
+                && order.children().stream()
+                        .anyMatch(child ->
+                                child.intent().resting() && child.intent().expiresInTime());
     }
 
     /** Whether it is time to cancel those of the order's resting children that their venue will not end. */

@@ -2,7 +2,10 @@ package io.crossvenue.core.lead;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossvenue.core.Fees;
+import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Finality;
+import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Execution;
@@ -14,6 +17,7 @@ import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
 import io.crossvenue.core.venue.Guarantees;
 import io.crossvenue.core.venue.VenueOrder;
+import io.crossvenue.core.venue.VenueReport;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -182,6 +186,38 @@ class VenueExpiryTest {
         assertThat(shard.order(order).status()).isEqualTo(Status.EXPIRED);
         assertThat(a.orders).hasSize(1);
         assertThat(a.cancels).isEmpty();
+    }
+
+    /** A ends all its children at the whole second. B keeps no expiry, and could cancel few of them in what is left. */
+    @ParameterizedTest
+    @CsvSource({"20, 900", "100, 900", "100, 400", "100, 200"})
+    void aCrowdThatIsEndedEarlyLeavesNoChildThatCannotBeCancelledInTime(int messagesPerSec, long leftMs) {
+        a.guarantees = Guarantees.ALL.withExpiry(1_000_000);
+        long endMicros = at(20_000 + leftMs);
+        long wholeSecondMicros = at(20_000);
+        for (int i = 0; i < 200; i++) {
+            shard.submit(new Terms(Side.BUY, Outcome.YES, 100_00, 3_000, TimeInForce.GTD, endMicros));
+            a.reports(ChildState.WORKING, 0);
+        }
+        shard.change(new DeskChange.PutVenues(
+                List.of(new VenueTerms("B", Finality.ORDERED, 100, messagesPerSec, 0, Fees.FREE))));
+        shard.b.logOn();
+        shard.waitMillis((wholeSecondMicros - shard.time.wallMicros()) / 1_000);
+
+        List.copyOf(a.orders).forEach(child -> says(a, child, ChildState.CANCELLED));
+        for (int heard = 0; shard.time.wallMicros() < endMicros - 10_000; shard.waitMillis(5)) {
+            while (heard < shard.b.orders.size()) {
+                says(shard.b, shard.b.orders.get(heard++), ChildState.WORKING);
+            }
+        }
+
+        assertThat(a.orders).hasSize(200);
+        assertThat(shard.b.cancels).hasSameSizeAs(shard.b.orders);
+    }
+
+    private static void says(ScriptedVenue venue, VenueOrder child, ChildState state) {
+        venue.says(new VenueReport.Found(
+                child.childId(), venue.now(), 0, venue.now(), state, 0, List.of(), VenueReport.Trouble.NONE, ""));
     }
 
     @Test
