@@ -90,4 +90,7 @@ Each was forced on 40 seeds, and all 200 passed.
 **A draw that was wrong.** The operator first made the whole *venue's* `sizeStep` 1, while the venue went on filling fractions, and 19 of 40 seeds failed. That setting is a claim about the venue.
 The manual says that a fill which breaks it quarantines the venue, and so it did. Such fills stayed unbooked and their orders paused. No run tried putting the step back.
 
+**And wrong again.** The operator then made each *listing* whole, while the venue went on filling fractions. Five of seeds 84000001 to 84002000 broke a limit, each with a fill of 0.01 or 0.02 at a listing whose fee rounds to a cent.
+A listing's step is a claim about its fills too, and no router can keep a limit against a dollar's fee for each contract. The operator now leaves out a listing with a fee of its own. The manual names the assumption.
+
 **Still not drawn.** A disk that fails every write, and a fault of only the log's or the archive's volume. `SickDisksTest` and `HungDiskTest` script those.

@@ -110,9 +110,10 @@ public final class VenueFunds {
         return Math.max(last.stakeMicros / 2, trustedMicros);
     }
 
+    /** A negative cost is cash that the child returns, which counts once the venue has answered it. */
     public void sending(String childId, long costMicros) {
         dropLapsed();
-        unanswered.add(childId, costMicros, time.nowNs());
+        unanswered.add(childId, Math.max(0, costMicros), time.nowNs());
         sentSinceBalance.add(childId, costMicros, time.nowNs());
     }
 
@@ -121,10 +122,10 @@ public final class VenueFunds {
         dropLapsed();
         unanswered.remove(childId);
         long costMicros = sentSinceBalance.remove(childId);
-        if (costMicros > 0) {
+        if (costMicros != 0) {
             unreported.add(childId, costMicros, time.nowNs());
         }
-        return costMicros > 0;
+        return costMicros != 0;
     }
 
     /** Gives back the cost of what the child did not fill. */

@@ -68,6 +68,25 @@ class VenueCashTest {
         assertThat(sent(shard.buy(TimeInForce.IOC))).containsExactly("A 100");
     }
 
+    @ParameterizedTest
+    @CsvSource({"100, FILLED, 60", "50, CANCELLED, 30", "0, CANCELLED, 0"})
+    void whatACloseReturnsMayBeSpentBeforeTheNextBalance(long filled, ChildState end, long dollars) {
+        shard.change(
+                new DeskChange.Adjust(List.of(new Adjustment("a", "U", "C", "A", -100_00, 5_000, 0, "", "ops", 0))));
+        fund("A", 0);
+        shard.buy(TimeInForce.IOC);
+        assertThat(freeOnA()).isZero();
+
+        String child = shard.a.child().childId();
+        if (filled == 0) {
+            shard.a.tells(child, end);
+        } else {
+            shard.a.tells(child, end, filled, new Execution("e", 4_000, Sizes.of(filled), 0));
+        }
+
+        assertThat(freeOnA()).isEqualTo(dollars * 1_000_000);
+    }
+
     @Test
     void closingSizeThatWasCarriedOverWithNoVenueNeedsNoCash() {
         carryAShortAndSpendAllOnA();

@@ -6,9 +6,11 @@ import io.crossvenue.core.desk.ListingTerms;
 import io.crossvenue.core.money.Sizes;
 import io.crossvenue.lab.scenario.Scenario;
 import io.crossvenue.platform.Loop;
+import io.crossvenue.venue.config.ListingSettings;
 import io.crossvenue.venue.random.Streams;
 import io.crossvenue.virtual.World;
 import java.util.List;
+import java.util.Objects;
 import java.util.random.RandomGenerator;
 
 /** In half of the seeds that close among mixed steps, an operator makes the busiest contract's listings whole while traders hold fractions there. */
@@ -29,7 +31,9 @@ record CoarserStep(World world, Loop desk, SimCluster cluster, Scenario scenario
     private void edit() {
         Contract contract = new Contract(Scenario.contractName(0), "", List.of());
         for (String venue : scenario.venueNames()) {
-            contract = contract.withTerms(venue, ListingTerms.NONE.withSizeStep(Sizes.ONE));
+            if (!hasOwnFee(venue, contract.name())) {
+                contract = contract.withTerms(venue, ListingTerms.NONE.withSizeStep(Sizes.ONE));
+            }
         }
         DeskChange change = new DeskChange.PutContracts(List.of(contract));
         Channel.callOnce(
@@ -38,5 +42,12 @@ record CoarserStep(World world, Loop desk, SimCluster cluster, Scenario scenario
                 front -> front.change(SimCluster.OPERATOR, change),
                 saved -> world.count(Happening.STEP_MADE_WHOLE),
                 why -> {});
+    }
+
+    /** The venue goes on filling fractions. Where a fee is rounded to a cent, an untrue step would hide what such a fill costs. */
+    private boolean hasOwnFee(String venue, String symbol) {
+        ListingSettings listing =
+                Objects.requireNonNull(scenario.venues().get(venue)).listings().get(symbol);
+        return listing != null && listing.fee() != null;
     }
 }

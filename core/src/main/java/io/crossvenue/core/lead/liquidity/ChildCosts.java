@@ -86,12 +86,11 @@ public final class ChildCosts {
     private long costMicros(Order order, Child child, long size) {
         Book book = liquidity.bookOf(order, child);
         Own own = Liquidity.ownChild(order, child);
-        return book == null
+        long costMicros = book == null
                 ? 0
-                : Math.max(
-                        0,
-                        stakeMicros(book, own.side(), own.price(), size)
-                                - returnedMicros(size, closable(book, own.side())));
+                : stakeMicros(book, own.side(), own.price(), size) - returnedMicros(size, closable(book, own.side()));
+        // A resting child is answered long before it has closed anything.
+        return child.intent().resting() ? Math.max(0, costMicros) : costMicros;
     }
 
     /** The cost with the fee, if the child closes nothing. */
