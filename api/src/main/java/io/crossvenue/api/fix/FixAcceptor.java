@@ -32,9 +32,10 @@ public final class FixAcceptor implements AutoCloseable {
         counts = new ConnectionCounts(connectionsMax);
         random = host.newRandom();
         ByteBudget unreadOrders = StreamBacklog.newBudget();
+        FollowedOrders followed = new FollowedOrders(host.heapBytes());
         threads = apiThreads.stream()
-                .map(apiThread ->
-                        new FixConnections(host, apiThread, unreadOrders, new SessionBudget(host, apiThreads.size())))
+                .map(apiThread -> new FixConnections(
+                        host, apiThread, unreadOrders, followed, new SessionBudget(host, apiThreads.size())))
                 .toList();
         Network network = host.network(tls);
         List<Loop> loops = apiThreads.stream().map(ApiThread::loop).toList();

@@ -17,6 +17,7 @@ final class FixConnections implements CutOff.Listener {
 
     final ApiThread apiThread;
     final ByteBudget unreadOrders;
+    final FollowedOrders followed;
     final SessionBudget budget;
     final SessionSaver saver;
     final LeftCancels leftCancels;
@@ -29,7 +30,9 @@ final class FixConnections implements CutOff.Listener {
     /** Each word of lost shards begins a round, in which sessions are sent away once at most. */
     private int rounds;
 
-    FixConnections(Host host, ApiThread apiThread, ByteBudget unreadOrders, SessionBudget budget) {
+    FixConnections(
+            Host host, ApiThread apiThread, ByteBudget unreadOrders, FollowedOrders followed, SessionBudget budget) {
+        this.followed = followed;
         this.budget = budget;
         this.unreadOrders = unreadOrders;
         this.apiThread = apiThread;

@@ -47,6 +47,7 @@ final class TradingSession implements Front.StreamListener {
     private final SessionRequests requests;
     private final LeftCancels leftCancels;
     private final SessionBudget budget;
+    private final FollowedOrders.Share followed;
     private final @Nullable SessionLease lease;
 
     private final MassCancels massCancels;
@@ -87,7 +88,8 @@ final class TradingSession implements Front.StreamListener {
         Cursor from = checkpoints.from();
 
         Answers answers = new Answers(tasks.session(), Long.toUnsignedString(connection, Character.MAX_RADIX));
-        ReportedOrders reportedOrders = new ReportedOrders();
+        ReportedOrders reportedOrders = new ReportedOrders(
+                order -> front.readsOwnReplica(front.shardOf(order.key().contract())));
         dropCopy = trader.role() == Role.AUDITOR;
         Reporter reporter = new Reporter(tasks.session(), answers, reportedOrders, from, front::shardOf, dropCopy);
         turns = new StreamTurns(tasks, reporter.unsent(), new StreamBacklog(connections.unreadOrders, trader.name()));
@@ -120,6 +122,14 @@ final class TradingSession implements Front.StreamListener {
                 keyValid);
         requests = new SessionRequests(tasks, sessionContext);
         subscription = front.stream(dropCopy ? "" : trader.name(), from, this);
+        followed = connections.followed.open(
+                trader.name(), () -> connections.apiThread.loop().execute(this::leaveForMemory));
+    }
+
+    private void leaveForMemory() {
+        tasks.host().count(FixEvent.TOO_MANY_REQUESTS);
+        tasks.session().end(FollowedOrders.WHY);
+        tasks.session().close(FollowedOrders.WHY);
     }
 
     @Override
@@ -147,6 +157,7 @@ final class TradingSession implements Front.StreamListener {
             } else {
                 sessionContext.reporter().streamed(order, after);
             }
+            followed.resize(sessionContext.reportedOrders().bytes());
         });
         turns.take(() -> {
             if (live) {
@@ -177,6 +188,7 @@ final class TradingSession implements Front.StreamListener {
             turns.take(() -> {
                 live = true;
                 sessionContext.reporter().live(at);
+                followed.resize(sessionContext.reportedOrders().bytes());
                 sessionContext.checkpoints().reached(at);
             });
         } else {
@@ -196,6 +208,7 @@ final class TradingSession implements Front.StreamListener {
     void close() {
         subscription.close();
         turns.close();
+        followed.release();
         requests.handCancelsTo(leftCancels);
     }
 

@@ -96,6 +96,7 @@ final class LedgerFront extends UnreliableFront {
 
     boolean cannotRuleOut;
     boolean historyLost;
+    boolean hasReplica = true;
     /** An order that is answered for as lost. */
     String lostId = "";
 
@@ -150,6 +151,11 @@ final class LedgerFront extends UnreliableFront {
                 .filter(order -> order.key().clientOrderId().equals(clientOrderId))
                 .findFirst()
                 .orElseThrow();
+    }
+
+    @Override
+    public boolean readsOwnReplica(int shard) {
+        return hasReplica;
     }
 
     void revise(DeskChange change) {

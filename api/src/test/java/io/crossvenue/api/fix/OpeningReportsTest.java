@@ -28,7 +28,7 @@ class OpeningReportsTest implements MessageSink {
         bench.logOn("alice").send("D", "11=a|" + BUY_100);
         bench.cluster.stop("a", Stop.TRADER);
         Order ended = bench.cluster.named("a");
-        ReportedOrders kept = new ReportedOrders();
+        ReportedOrders kept = new ReportedOrders(order -> true);
         Reporter reporter = new Reporter(this, new Answers(this, "x"), kept, Cursor.START, contract -> 0, false);
 
         reporter.streamed(ended, new Cursor(List.of(ended.version(), 0L)));

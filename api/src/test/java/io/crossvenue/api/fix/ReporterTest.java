@@ -34,7 +34,7 @@ class ReporterTest {
                 return false;
             }
         };
-        ReportedOrders reported = new ReportedOrders();
+        ReportedOrders reported = new ReportedOrders(order -> true);
         Reporter reporter = new Reporter(sink, new Answers(sink, "1"), reported, Cursor.START, contract -> 0, true);
         LedgerFront cluster = new Bench().cluster;
         cluster.enter("o", new Terms(Side.BUY, Outcome.YES, 1_00, 5_000, TimeInForce.GTC, 0));

@@ -520,6 +520,11 @@ public final class ClusterFront implements Front {
     }
 
     @Override
+    public boolean readsOwnReplica(int shard) {
+        return shards.get(shard).links.readsOwnReplica();
+    }
+
+    @Override
     public boolean lacksShard0() {
         return !shards.get(0).links.hearsLeader();
     }

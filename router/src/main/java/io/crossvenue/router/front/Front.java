@@ -289,6 +289,11 @@ public interface Front {
     /** Whether shard 0, which keeps the FIX sessions, has no leader in reach. */
     boolean lacksShard0();
 
+    /** Whether the shard's orders now come from this router's own replica. From another's, each reader gets a copy. */
+    default boolean readsOwnReplica(int shard) {
+        return true;
+    }
+
     /** The shards that may be trading unheard: neither a leader nor a majority of their replicas is in reach. */
     List<Integer> shardsOutOfReach();
 

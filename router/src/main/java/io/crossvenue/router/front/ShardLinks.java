@@ -137,6 +137,10 @@ final class ShardLinks {
         return leader != null && caughtUp && leader.hasMajority();
     }
 
+    boolean readsOwnReplica() {
+        return source != null && source.link.router() == self;
+    }
+
     void deskHeard(Desk newer) {
         desk = newer;
         caughtUp |= hearsLeader();

@@ -48,6 +48,9 @@ public final class ReportedOrder {
     private boolean ended;
     private boolean cancelAnswered;
 
+    /** What {@link ReportedOrders} has counted for its copy of the order. */
+    long copyBytes;
+
     ReportedOrder(Order order) {
         this.order = order;
         this.step = OrderStep.first(order);

@@ -1,5 +1,6 @@
 package io.crossvenue.api.fix.report;
 
+import io.crossvenue.core.ledger.OrderWeight;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.OrderRef;
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * still arrive, from the stream or in the answer to a call that began before it finished.
  */
 public final class ReportedOrders {
+    /** An order has two names at first, and was measured at about 300 bytes. */
+    private static final int NAME_BYTES = 150;
 
     private final Map<OrderRef, ReportedOrder> byRef = new HashMap<>();
     private final Deque<Finished> finished = new ArrayDeque<>();
@@ -33,7 +36,14 @@ public final class ReportedOrders {
     /** The ids of the open orders, by contract. */
     private final Map<String, Set<String>> open = new HashMap<>();
 
+    private final Predicate<Order> shared;
     private long calls;
+    private long copiesBytes;
+
+    /** @param shared whether an order that has just come is a replica's own object, and so takes no more memory */
+    public ReportedOrders(Predicate<Order> shared) {
+        this.shared = shared;
+    }
 
     static List<OrderRef> refsOf(Order order) {
         List<OrderRef> refs = new ArrayList<>();
@@ -44,6 +54,11 @@ public final class ReportedOrders {
 
     public @Nullable ReportedOrder get(OrderRef ref) {
         return byRef.get(ref);
+    }
+
+    /** About how much heap it takes. */
+    public long bytes() {
+        return (long) NAME_BYTES * byRef.size() + copiesBytes;
     }
 
     public boolean anyOpenOn(String contract) {
@@ -80,6 +95,9 @@ public final class ReportedOrders {
     /** Call it after each change to the order. {@code before} is its state at the last call, if there was one. */
     void put(ReportedOrder reported, @Nullable Order before) {
         Order order = reported.order();
+        copiesBytes -= reported.copyBytes;
+        reported.copyBytes = shared.test(order) ? 0 : OrderWeight.of(order);
+        copiesBytes += reported.copyBytes;
         if (before != null) {
             before.amendmentsTrimmedIn(order)
                     .forEach(old -> byRef.remove(new OrderRef.ByKey(order.keyOf(old)), reported));
@@ -103,7 +121,7 @@ public final class ReportedOrders {
 
     /** Forgets the finished order that was put last. */
     void forgetNewest() {
-        refsOf(finished.removeLast().order()).forEach(byRef::remove);
+        remove(finished.removeLast().order());
     }
 
     void forget(Predicate<Order> streamedPast) {
@@ -118,10 +136,16 @@ public final class ReportedOrders {
             ReportedOrder reported = byRef.get(new OrderRef.ById(order.id()));
             // If it has been corrected since, it is in the queue again.
             if (reported != null && reported.order().version() == order.version()) {
-                refsOf(order).forEach(byRef::remove);
+                remove(order);
             }
             forgotten.add(order.key());
         }
+    }
+
+    private void remove(Order order) {
+        ReportedOrder reported = byRef.get(new OrderRef.ById(order.id()));
+        copiesBytes -= reported == null ? 0 : reported.copyBytes;
+        refsOf(order).forEach(byRef::remove);
     }
 
     private record Finished(Order order, long lastCall) {}
