@@ -24,12 +24,14 @@
 | `Stop.revokes` omits `CONTRACT_CLOSED` | Read. [Already fixed](../bugs/child-sent-after-the-contract-ended.md). |
 | `Routing.send` retries a refused intent without end | Read. Already fixed: the order is stopped, with the ledger's reason. |
 | Swapped `feed` addresses | Read. They [raise an alert](../bugs/u22-swapped-feeds.md). The book is still wrong until an operator mends the file. |
-| A fraction is fitted only to whole venues | Not tried. [A fix](../bugs/u13-mixed-steps-fill-less.md) has since covered mixed steps. |
+| A fraction is fitted only to whole venues | Ran `FractionsTest`, which mixes steps of 1, 0.1 and 0.01. [Already fixed](../bugs/u13-mixed-steps-fill-less.md). |
 | `would-take` rejects take an order off a venue | Read. True, for 1 to 3.5 s after three in a row. No fault: that is what bounds its children while a feed is stale. |
 | `workForMs: 0` is routed again after a reject for cash over carried size | Read. Kept. [Both other choices were tried](../bugs/carried-size-needs-cash.md): one sold at 0.75 beside a bid of 0.85, and the other filled nothing. The order still waits for no size. |
-| `payForSpeed` paid for the slower venue for 10 s after one slow trip | Read, not run. It is likely: a venue that is given up gets no child, so its one slow trip stands until it is 10 s old. |
+| `payForSpeed` paid for the slower venue for 10 s after one slow trip | Ran. [Fixed](../bugs/one-slow-trip-is-paid-for.md). |
 | Retiring the router that pulled; the timer of `CancelsByHand`; a recurring throw | Not tried. |
-| Unpaced small children; reductions that starve children; turns at sessions through a failover | Not tried. |
+| Reductions that starve children | Ran. Behind 60 reductions at 40 messages a second, a new child waited 1.5 s, until all had left. Kept: like cancels, they lower the desk's risk and go first. An endless run of them was not tried. |
+| The campaign draws no restore or reconnection with old children at Kalshi | Open. A draft struck in 93 of 166 seeds with such a venue, and its own checks never failed. That was too few to add it just before a release. `KalshiOldChildrenTest` scripts both cases. Two of those seeds failed during trading: 3073 broke a limit with a fill of 0.01, and 1382 filled after an expiry, behind two hung disks. We did not trace 1382, which passed on a later commit. |
+| Unpaced small children; turns at sessions through a failover | Not tried. |
 | Children that a whole-second venue ends early | Ran. [Fixed](../bugs/last-second-on-another-venue.md). |
 | Seen once each: 300 paid 0.58 under `cancel-new`; bites of 0.69; two orders just worse than their quotes | Not tried. |
 | Seeds 73004725, 73006451, 72200458 and 72200493 | Ran. All four pass. We did not check that each still takes its old course. |

@@ -42,7 +42,7 @@ final class TripProbe {
         long now = time.nowNs();
         VenueConnection session = poller.session();
         // An answer that takes longer than the trip already known could show nothing.
-        boolean awaited = queryId != 0 && now - askedNs < poller.timing.quickRoundTripNs(now);
+        boolean awaited = queryId != 0 && now - askedNs < poller.timing.tripToBeatNs(now);
         if (session != null
                 && subject != null
                 && !awaited

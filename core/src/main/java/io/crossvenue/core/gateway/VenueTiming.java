@@ -37,6 +37,7 @@ public final class VenueTiming {
     private long pageBeforeNs = Long.MAX_VALUE;
     private long logonNs = ROUND_TRIP_GUESS_NS;
     private long lastTripEndedNs;
+    private boolean paidAround;
     private long statusLagNs;
     private long offsetMicros = Long.MIN_VALUE;
     private long earlierOffsetMicros = Long.MIN_VALUE;
@@ -102,15 +103,26 @@ public final class VenueTiming {
                 : 0;
     }
 
+    /** An order has paid for speed. If that was to avoid this venue, no child will show when it is quick again. */
+    public void paidAround() {
+        paidAround = true;
+    }
+
+    /** The trip for which orders may be passing the venue over. Those that pay for speed can go by a single slow one. */
+    long tripToBeatNs(long nowNs) {
+        return Math.max(quickRoundTripNs(nowNs), paidAround ? Math.min(lastTripNs, recent.medianNs(nowNs)) : 0);
+    }
+
     /** Whether nothing has been timed for that long, and the venue may well be quicker than it last was. */
     boolean slowAndQuiet(long nowNs, long forNs) {
-        long tripNs = quickRoundTripNs(nowNs);
+        long tripNs = tripToBeatNs(nowNs);
         return nowNs - lastTripEndedNs >= forNs && (tripNs > ROUND_TRIP_GUESS_NS || tripNs - JITTER_NS > bestTripNs);
     }
 
     /** A venue may answer queries more slowly than orders, so this can only make it seem nearer. */
     void probed(long tookNs) {
         lastTripNs = Math.min(lastTripNs, tookNs);
+        paidAround = false;
     }
 
     /** How far behind its engine the venue's status answers are. */
@@ -140,6 +152,7 @@ public final class VenueTiming {
         recent.add(sentNs, nowNs);
         lastTripNs = nowNs - sentNs;
         lastTripEndedNs = nowNs;
+        paidAround = false;
         bestTripNs = Math.min(bestTripNs, lastTripNs);
         replied(sentNs, nowNs);
         roundTrip(nowNs - sentNs);

@@ -117,6 +117,20 @@ class PayForSpeedTest {
     }
 
     @Test
+    void oneSlowTripIsPaidForOnlyUntilTheVenueHasAnsweredAQueryQuickly() {
+        answerOnAIn(60);
+        assertThat(childrenOf(shard.submit(buy(10, 200)))).containsExactly("B 10 5200");
+        shard.b.reports(ChildState.FILLED, 10, new Execution("x", 5_200, 10_00, 0));
+
+        for (int ms = 0; ms < 2_000; ms++) {
+            shard.waitMillis(1);
+            shard.a.answersEveryQuery();
+        }
+
+        assertThat(childrenOf(shard.submit(buy(10, 200)))).containsExactly("A 10 5000");
+    }
+
+    @Test
     void aLogonOfSeveralTripsDoesNotMakeAVenueSlow() {
         shard.a.logonMillis = 80;
         shard.a.drop();

@@ -422,6 +422,11 @@ public final class Routing implements Decisions.Decider {
         if (child != null) {
             liquidity.reserveForChild(child.id(), order, leg);
             refills.claimed(order, work, leg);
+            if (take.paidForSpeedMicros() > 0) {
+                liquidity
+                        .books(order)
+                        .forEach(book -> liquidity.gateway(book).timing().paidAround());
+            }
         }
     }
 
