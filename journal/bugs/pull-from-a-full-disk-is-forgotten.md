@@ -8,6 +8,8 @@
 
 **Fix.** Each router writes a spare request at its start, and renames it if no new one can be written. This was tried only on the virtual disk. A full copy-on-write file system may refuse the rename too, and the pull then reports that its request is unsaved.
 
-**Cost.** One small file. After a reboot, such a kill does not name its operator. Without a reboot, deleting the file does not prevent it.
+A model-run tester then found that deleting such a request did not keep the kill switch off, since the empty file that tells a deletion from an old disk could not be made. That file now has a spare too. A second pull on the same full disk finds none, and its deletion still errs towards the kill.
 
-**Test.** `PullOutlivesItsRouterTest.aPullFromAFullDiskOutlivesAReboot`.
+**Cost.** Two small files. After a reboot, such a kill does not name its operator.
+
+**Test.** `PullOutlivesItsRouterTest.aPullFromAFullDiskOutlivesAReboot` and `aRequestFromAFullDiskCanBeDeletedButAnOldDiskDoesNotPassForThat`.

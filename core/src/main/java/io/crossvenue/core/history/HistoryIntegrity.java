@@ -531,6 +531,11 @@ public final class HistoryIntegrity implements History {
         unnamed(lastLossMicros);
     }
 
+    /** Releases before 0.6.0 did not log whether a start inherited a doubt, so all that they leave counts as inherited. */
+    public void earlierStartsAreInDoubt() {
+        restart = restart.withEarlierDoubt(unnamedThroughMicros());
+    }
+
     public boolean dropForgotten() {
         if (!anyForgotten()) {
             return false;

@@ -307,6 +307,7 @@ public final class Ledger {
             tombstoneReplay.end();
         }
         if (next.atLeast(LedgerRules.FROM_0_6) && !rules.atLeast(LedgerRules.FROM_0_6)) {
+            history.earlierStartsAreInDoubt();
             positions.keepRecords(desk(), version, atMicros, FreedBookings.lastMicros(desk(), alerts));
             cancels.cancelAlls().beginNotingForgotten(version > 0, atMicros);
         }

@@ -109,6 +109,28 @@ class ForgottenOrdersTest {
         assertThat(ledger.history().unnamedThroughMicros()).isEqualTo(LOSS_MICROS);
     }
 
+    /** Its log does not say whether a restore came before its last start. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anEarlierReleasesStartStaysInDoubtUntilAnOperatorSpeaksForEveryStart(boolean listsOnlySome) {
+        ledger.apply(new ShardCommand.AdoptRules(LedgerRules.FROM_0_5), 500);
+        ledger.apply(new HistoryCommand.Restarted(1, 0, List.of("A"), true, false, 0), LOSS_MICROS);
+        ledger.apply(new HistoryCommand.Waive("A", "ops", false), 1_100);
+        ledger.apply(new HistoryCommand.Reopened(), 1_200);
+        if (listsOnlySome) {
+            ledger.apply(new HistoryCommand.Unlisted(), 1_300);
+            ledger.apply(new HistoryCommand.Listed("A", 1_300), 1_300);
+        }
+        ledger.apply(new ShardCommand.AdoptRules(LedgerRules.CURRENT), 2_000);
+
+        assertThat(ledger.history().onlyWaiverLeavesDoubtSince(0)).isFalse();
+        ledger.apply(new HistoryCommand.Waive("A", "ops", true), 3_000);
+        assertThat(ledger.history().mayLackOrdersSince(0)).isTrue();
+
+        ledger.apply(new HistoryCommand.NoEarlierRestore("ops"), 3_000);
+        assertThat(ledger.history().mayLackOrdersSince(0)).isFalse();
+    }
+
     private void lose(long first, long last) {
         ledger.apply(new HistoryCommand.HistoryLost(0, last, "a venue has a child"), LOSS_MICROS);
         for (long from = first; from <= last; from += 20_000) {

@@ -231,6 +231,25 @@ class PullOutlivesItsRouterTest {
         assertThat(routers.ask(front -> front.health(0)).kills()).containsExactly(Kill.DESK);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRequestFromAFullDiskCanBeDeletedButAnOldDiskDoesNotPassForThat(boolean deleted) {
+        Storage.Image old = third.machine.disk().copy();
+        third.machine.disk().setFull(true);
+        outage(Loss.CRASH, true);
+
+        third.machine.disk().setFull(false);
+        if (deleted) {
+            third.machine.start().disk().delete(Path.of("/data/pull/kill-request"));
+        } else {
+            third.machine.disk().restore(old);
+        }
+        third.start();
+        routers.runFor(10_000);
+
+        assertThat(routers.ask(front -> front.health(0)).kills().isEmpty()).isEqualTo(deleted);
+    }
+
     @Test
     void aBackupFromAfterARequestWasDeletedHidesNoLaterPull() {
         routers.partition(third);

@@ -31,6 +31,7 @@ final class KillRequest {
     /** A request that is written in advance, since a full disk can still rename a file. */
     private static final String SPARE = "spare";
 
+    private static final String SPARE_MARK = "spare-mark";
     private static final String MARK = "made-";
     private static final long RETRY_NS = 100 * Time.MILLIS;
     private static final long SAVE_WITHIN_NS = 1_000 * Time.MILLIS;
@@ -144,12 +145,13 @@ final class KillRequest {
             host.disk().syncFolder(dataDir);
             return "";
         } catch (UncheckedIOException e) {
-            return useSpare() ? "" : String.valueOf(e.getMessage());
+            return useSpare(mark) ? "" : String.valueOf(e.getMessage());
         }
     }
 
     private void writeSpare() {
         try {
+            host.disk().open(folder.resolve(SPARE_MARK)).close();
             WholeFiles.replace(host.disk(), folder, SPARE, "an operator".getBytes(StandardCharsets.UTF_8));
             host.disk().syncFolder(dataDir);
         } catch (UncheckedIOException e) {
@@ -157,10 +159,13 @@ final class KillRequest {
         }
     }
 
-    private boolean useSpare() {
+    private boolean useSpare(long mark) {
         try {
             if (!host.disk().exists(folder.resolve(FILE))) {
                 host.disk().rename(folder.resolve(SPARE), folder.resolve(FILE));
+            }
+            if (host.disk().exists(folder.resolve(SPARE_MARK))) {
+                host.disk().rename(folder.resolve(SPARE_MARK), folder.resolve(MARK + mark));
             }
             host.disk().syncFolder(folder);
             return true;
