@@ -1,13 +1,18 @@
-# Missed elections delayed a leader by 8 s
+# Beside a hung disk, a candidate that could not win kept the one that could from standing
 
-**Found by** seed 83600010, in a copy of the simulator whose disks hung for up to 20 s longer. **It is open.**
+**Found by** seed 83600010, in a copy of the simulator whose disks hung for up to 20 s longer.
 
-**How it showed.** A follower's disk hung, and the leader was away for 3.6 s. After its return the shard had a sound majority, and no leader until the hang ended, 8 s later.
+**How it showed.** A follower's disk hung, and the leader was away for 3.6 s. After its return the shard had a sound majority, and no leader until the hang ended, 8 s later. A script then had none for 30 s.
 
-**Cause.** The hung follower gave pre-votes and no votes, so term after term failed. The old leader heard of four at once, and `Elections` doubled its patience for each, to 7.9 s. It probably had the longest log, so that only it could win.
+**Cause.** The hung follower gave pre-votes and no votes, so the other follower started term after term. The old leader had the longest log and refused its vote. Yet each new term set its timer again, to a doubled patience, so the other always stood first.
 
-**Fix.** None has landed. The seed passes if terms that come within one beat count once. That changes the timing of elections, and no scripted test showed the need.
+**Fix.** A term in which a replica has not voted does not count as its failure, and it waits only one timeout.
+That changes when a replica asks for pre-votes, and nothing else. Who gets a vote, when it is synced and what commits are as before, so a term still has one leader, who has every confirmed entry.
 
-**Cost.** Patience stops doubling at 9.6 s.
+**What failed.** Counting terms that come within one beat once made the seed pass. It left the script leaderless when only the leader's outgoing links were cut, since it then hears each term as it begins.
 
-**Test.** None. A script with a hung follower and a leader that was away for 1.5 to 5 s passed without the change.
+**Cost.** On slow disks, a replica with a longer log may interrupt an election that another would have won. Its own candidacies still double its patience.
+
+**What stays.** Of about 180 scripted returns, the slowest committed after 3 s. That router had been paused. Most took under 1.5 s.
+
+**Test.** `HungDiskTest.aCutOffLeaderWithTheLongestLogIsElectedSoonAfterItsReturn`. Five of its seven cases fail without the fix. The seed passes with it, on the build that found it.

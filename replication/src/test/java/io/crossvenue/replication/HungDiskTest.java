@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A disk takes a minute for a sync, and reports no error. */
@@ -105,6 +106,30 @@ class HungDiskTest {
         hang(cluster, hung);
 
         assertThat(cluster.commit(10).leader()).isNotEqualTo(hung);
+    }
+
+    /** The hung one gives pre-votes and no votes, so the other follower starts term after term that it cannot win. */
+    @ParameterizedTest
+    @CsvSource({"1000, false", "3400, false", "5000, false", "11000, false", "1000, true", "1800, true", "5000, true"})
+    void aCutOffLeaderWithTheLongestLogIsElectedSoonAfterItsReturn(int cutMillis, boolean bothWays) {
+        Cluster cluster = Cluster.running(3).warm();
+        int away = cluster.leader();
+        List<Integer> others = List.of(cluster.follower(1), cluster.follower(2));
+        hang(cluster, others.get(0));
+        for (int other : others) {
+            cluster.world.cut(cluster.machine(away), cluster.machine(other));
+            if (bothWays) {
+                cluster.world.cut(cluster.machine(other), cluster.machine(away));
+            }
+        }
+        cluster.ledger(away).onLoop(() -> cluster.ledger(away).propose(10));
+        cluster.world.runFor(Duration.ofMillis(cutMillis));
+
+        cluster.world.healAll();
+        cluster.world.runFor(Duration.ofSeconds(2));
+
+        assertThat(cluster.leader(0)).isEqualTo(away);
+        cluster.commit(10);
     }
 
     @Test

@@ -5,6 +5,7 @@ import io.crossvenue.platform.Loop;
 import io.crossvenue.replication.ReplicaGroup;
 import io.crossvenue.replication.ReplicationEvent;
 import io.crossvenue.replication.log.DurableLog;
+import io.crossvenue.replication.log.HardState;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -170,8 +171,9 @@ final class Elections {
             timeouts.leaderFound(knownTerm);
         } else {
             node.distrustLeader();
-            standIn(patienceNs());
-            failedTerms++;
+            // A candidate whose log is too old for this replica's vote must not put it off for longer and longer.
+            boolean voted = log.hardState().vote() != HardState.NO_VOTE;
+            standIn(patienceNs(voted ? failedTerms++ : 0));
         }
     }
 
@@ -206,7 +208,7 @@ final class Elections {
             if (node.isCanvassing()) {
                 node.standDown(node.term());
             }
-            standIn(patienceNs());
+            standIn(patienceNs(failedTerms));
         }
         return true;
     }
@@ -277,8 +279,8 @@ final class Elections {
     }
 
     /** How long to let an election run. It doubles while they fail, since slow disks make slow votes. */
-    private long patienceNs() {
-        long leastNs = group.timeoutNs() << Math.min(failedTerms, DOUBLINGS_MAX);
+    private long patienceNs(int failures) {
+        long leastNs = group.timeoutNs() << Math.min(failures, DOUBLINGS_MAX);
         return leastNs + random.nextLong(leastNs / 2);
     }
 }
