@@ -1,6 +1,6 @@
 package io.crossvenue.api;
 
-/** The heap that one stream's unread orders take. It counts towards a budget for its reader, and one for all readers. */
+/** The memory that one stream's unread orders or frames take. It counts towards a budget for its reader, and one for all readers. */
 public final class StreamBacklog {
     private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
 

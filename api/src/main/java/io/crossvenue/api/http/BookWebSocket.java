@@ -24,8 +24,8 @@ final class BookWebSocket extends StreamSocket {
     private final Map<BookFeed.Topic, Buffer> waiting = new LinkedHashMap<>();
     private final Runnable giveBack;
 
-    BookWebSocket(ApiThread apiThread, HttpCall call, BookReaders readers) {
-        super(apiThread, call, new Pings(true), KERNEL_BYTES);
+    BookWebSocket(ApiThread apiThread, Capacity capacity, HttpCall call, BookReaders readers) {
+        super(apiThread, capacity, call, new Pings(true), KERNEL_BYTES);
         this.readers = readers;
         Query query = call.query("contracts", "outcome", "depth");
         int depth = query.number("depth", MergedBook.DEPTH_MAX, USUAL_DEPTH);

@@ -44,6 +44,7 @@ public final class Capacity {
     private final ByteBudget unreadRequests;
     private final ByteBudget unreadAnswers;
     private final ByteBudget unreadOrders = StreamBacklog.newBudget();
+    private final ByteBudget unsentFrames = StreamBacklog.newBudget();
 
     Capacity(int connectionsMax, ConnectionWatch.Patience patience, Pool requests, Pool streams, Pool exports) {
         int kept = Math.max(1, Math.min(KEPT_MAX, connectionsMax / KEPT));
@@ -168,6 +169,11 @@ public final class Capacity {
     /** Orders that wait in streams. */
     ByteBudget unreadOrders() {
         return unreadOrders;
+    }
+
+    /** What streams of orders and books have written, and their sockets have no room for. */
+    ByteBudget unsentFrames() {
+        return unsentFrames;
     }
 
     void report(Metrics metrics) {

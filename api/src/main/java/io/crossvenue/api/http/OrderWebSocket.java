@@ -34,7 +34,7 @@ final class OrderWebSocket extends StreamSocket implements Front.StreamListener 
     }
 
     private OrderWebSocket(ApiThread apiThread, Capacity capacity, HttpCall call, String owner, Query query) {
-        super(apiThread, call, new Pings(query.flag("heartbeat")), KERNEL_BYTES);
+        super(apiThread, capacity, call, new Pings(query.flag("heartbeat")), KERNEL_BYTES);
         this.wantsLive = query.flag("live");
         this.wantsHeartbeat = query.flag("heartbeat");
         this.hasCursor = !query.cursor().positions().isEmpty();

@@ -188,7 +188,7 @@ final class Routes {
                 call,
                 new OrderWebSocket(apiThread, capacity, call, call.trader().name()));
         Operation.Work ofDesk = call -> sockets.open(call, new OrderWebSocket(apiThread, capacity, call, ""));
-        Operation.Work ofBooks = call -> sockets.open(call, new BookWebSocket(apiThread, call, books));
+        Operation.Work ofBooks = call -> sockets.open(call, new BookWebSocket(apiThread, capacity, call, books));
         add(GET, "/v1/stream", new Operation("streamOrders", Access.TRADER, capacity.streams(), 0, ofTrader));
         add(
                 GET,

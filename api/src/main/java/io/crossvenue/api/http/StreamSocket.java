@@ -1,6 +1,7 @@
 package io.crossvenue.api.http;
 
 import io.crossvenue.api.ApiThread;
+import io.crossvenue.api.StreamBacklog;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.RefusalCode;
 import io.crossvenue.platform.real.PendingConnections;
@@ -43,6 +44,7 @@ abstract class StreamSocket implements StreamOutbox.Socket {
     final Channel channel;
     final HttpCall call;
     private final Pings pings;
+    private final UnsentFrames unsent;
 
     /** The kernel's own choice grows to megabytes, behind which a slow reader seems to have stopped and gets no ping. */
     private final int kernelBytes;
@@ -56,7 +58,7 @@ abstract class StreamSocket implements StreamOutbox.Socket {
     private int waitingPongs;
 
     /** Throws a {@link Refusal} unless the request is an upgrade. */
-    StreamSocket(ApiThread apiThread, HttpCall call, Pings pings, int kernelBytes) {
+    StreamSocket(ApiThread apiThread, Capacity capacity, HttpCall call, Pings pings, int kernelBytes) {
         Refusal.require(
                 call.request().canUpgradeToWebSocket(),
                 call.normalizedPath() + " is a WebSocket, and this request is no upgrade to one");
@@ -69,6 +71,7 @@ abstract class StreamSocket implements StreamOutbox.Socket {
         this.channel = HttpApi.channel(call.request().connection());
         this.call = call;
         this.pings = pings;
+        this.unsent = new UnsentFrames(channel, new StreamBacklog(capacity.unsentFrames(), call.trader().name()));
         this.kernelBytes = kernelBytes;
     }
 
@@ -137,8 +140,8 @@ abstract class StreamSocket implements StreamOutbox.Socket {
     public void write(Buffer text, boolean first, boolean last) {
         stalledSeconds = 0;
         WebSocketFrameType type = first ? WebSocketFrameType.TEXT : WebSocketFrameType.CONTINUATION;
-        Objects.requireNonNull(socket)
-                .writeFrame(new WebSocketFrameImpl(type, ((BufferInternal) text).getByteBuf(), last));
+        WebSocketFrame frame = new WebSocketFrameImpl(type, ((BufferInternal) text).getByteBuf(), last);
+        unsent.add(text.length(), Objects.requireNonNull(socket).writeFrame(frame));
     }
 
     @Override

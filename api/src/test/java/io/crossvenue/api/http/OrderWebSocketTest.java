@@ -18,6 +18,11 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.io.BufferedInputStream;
+import java.io.InputStream;
+import java.util.function.LongPredicate;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -35,8 +40,10 @@ class OrderWebSocketTest {
                     + "Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\nAuthorization: Bearer " + ALICE + "\r\n\r\n";
     private static final int PING_BYTES = 125;
 
+    private final Capacity capacity = Capacity.standard(1_000);
+
     @AutoClose
-    private final TestServer server = new TestServer();
+    private final TestServer server = new TestServer(capacity);
 
     private final BlockingQueue<String> heard = new LinkedBlockingQueue<>();
 
@@ -208,6 +215,64 @@ class OrderWebSocketTest {
                 Thread.sleep(100);
             }
             assertThat(server.get("/metrics", null).body()).contains("crossvenue_http_connections 1.0");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void framesThatASocketHasNoRoomForCountUntilTheyAreReadOrDropped(boolean read) throws Exception {
+        try (Socket slow = server.raw(UPGRADE)) {
+            overfill(slow);
+            awaitUnsent(bytes -> bytes > 0);
+
+            if (read) {
+                InputStream in = new BufferedInputStream(slow.getInputStream());
+                StringBuilder text = new StringBuilder();
+                while (text.indexOf("\"cursor\":\"" + cursor(99).text(), text.length() - 20) < 0) {
+                    int next = in.read();
+                    assertThat(next).isNotNegative();
+                    text.append((char) next);
+                }
+                awaitUnsent(bytes -> bytes == 0);
+                assertThat(server.front.closedStreams).isEmpty();
+            }
+        }
+        awaitUnsent(bytes -> bytes == 0);
+    }
+
+    @Test
+    void pastTheBudgetForSuchFramesOnlyAReaderWhoLagsIsDropped() throws Exception {
+        capacity.unsentFrames().charge("others", Runtime.getRuntime().maxMemory());
+        open(server, "", builder -> builder.header("Authorization", "Bearer " + ALICE))
+                .request(Long.MAX_VALUE);
+        Front.StreamListener quick = server.front.streams.take();
+
+        try (Socket slow = server.raw(UPGRADE)) {
+            Front.StreamListener lagging = overfill(slow);
+
+            assertThat(server.front.closedStreams.take()).isSameAs(lagging);
+            assertThat(slow.getInputStream().readAllBytes())
+                    .asString(StandardCharsets.ISO_8859_1)
+                    .doesNotContain("nothing was read for");
+        }
+        for (int n = 1; n <= 100; n++) {
+            Cursor at = cursor(n);
+            server.onLoop(() -> quick.changed(order(7, "a", 40), at));
+            assertThat(cursorOfNext("orderId")).isEqualTo(at.text());
+        }
+    }
+
+    /** Sends the stream far more than the kernel's buffers take. */
+    private Front.StreamListener overfill(Socket client) throws Exception {
+        assertThat(client.getInputStream().readNBytes(12)).asString().isEqualTo("HTTP/1.1 101");
+        Front.StreamListener stream = server.front.streams.take();
+        server.onLoop(() -> IntStream.range(0, 100).forEach(n -> stream.changed(order(n, "a", 100), cursor(n))));
+        return stream;
+    }
+
+    private void awaitUnsent(LongPredicate bytes) throws InterruptedException {
+        while (!bytes.test(capacity.unsentFrames().held())) {
+            Thread.sleep(10);
         }
     }
 
