@@ -1,6 +1,7 @@
 package io.crossvenue.core.lead;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.Fees;
 import io.crossvenue.core.desk.DeskChange;
@@ -28,6 +29,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** What a leader or a venue could not cancel promptly at the expiry is withdrawn before it. */
 class EarlyWithdrawalsTest {
@@ -35,6 +39,8 @@ class EarlyWithdrawalsTest {
 
     private TestShard shard = withLimit(1_000_000);
     private final long expiry = shard.time.wallMicros() + 20 * SECOND;
+    private int ordersAnswered;
+    private int cancelsAnswered;
 
     @Test
     void theSurplusIsWithdrawnFarthestFirstAndStaysSoUnderANewLeader() {
@@ -154,6 +160,58 @@ class EarlyWithdrawalsTest {
         runUntil(expiry + 10 * SECOND - SECOND / 5);
 
         assertThat(slow).filteredOn(withdrawn()::contains).hasSizeGreaterThanOrEqualTo(37);
+    }
+
+    /** Each crowd's withdrawals would run at the same time as the next one's. */
+    @ParameterizedTest
+    @ValueSource(ints = {10, 20, 50})
+    void severalCrowdsOnOneVenueShareItsMessages(int messagesPerSec) {
+        long first = expiry + 20 * SECOND;
+        List<Long> expiries = List.of(first, first + 9 * SECOND / 2, first + 18 * SECOND);
+        rest(2 * messagesPerSec, 3_000, expiries.get(0));
+        rest(6 * messagesPerSec, 3_000, expiries.get(1));
+        rest(16 * messagesPerSec, 3_000, expiries.get(2));
+        shard.change(new DeskChange.PutVenues(
+                List.of(new VenueTerms("A", Finality.ORDERED, 100, messagesPerSec, 0, Fees.FREE))));
+
+        assertThat(expiries.stream().map(this::uncancelledAt)).containsExactly(0L, 0L, 0L);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a child may rest even if its venue's limit leaves no time to cancel it",
+            withExceptions = MultipleFailuresError.class)
+    void everyCancelOfABurstOfShortQuotesLeavesByTheirExpiry() {
+        shard = withLimit(50);
+        shard.waitMillis(2_000);
+        long soon = shard.time.wallMicros() + 600_000;
+        IntStream.range(0, 50)
+                .forEach(n -> shard.submit(new Terms(Side.BUY, Outcome.YES, 100_00, 3_000, TimeInForce.GTD, soon)));
+
+        long late = uncancelledAt(soon);
+
+        assertSoftly(promise -> promise.assertThat(late).isZero());
+    }
+
+    /** Runs until then, while A answers only what it is sent. Returns how many children have outlived their orders. */
+    private long uncancelledAt(long wallMicros) {
+        while (shard.time.wallMicros() < wallMicros) {
+            shard.waitMillis(10);
+            for (; ordersAnswered < shard.a.orders.size(); ordersAnswered++) {
+                shard.a.tells(shard.a.orders.get(ordersAnswered).childId(), ChildState.WORKING);
+            }
+            for (; cancelsAnswered < shard.a.cancels.size(); cancelsAnswered++) {
+                shard.a.tells(shard.a.cancels.get(cancelsAnswered).childId(), ChildState.CANCELLED);
+            }
+            shard.a.answersEveryQuery();
+        }
+        return shard.ledger
+                .orders()
+                .open()
+                .filter(order -> order.terms().expiredAt(wallMicros))
+                .flatMap(order -> order.unsettledChildren().stream())
+                .filter(child -> !child.state().ended())
+                .count();
     }
 
     private Stream<Child> liveOnA() {

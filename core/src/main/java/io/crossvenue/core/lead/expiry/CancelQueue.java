@@ -12,6 +12,12 @@ final class CancelQueue {
     private long cancelledAtMicros;
     private @Nullable Crowd worst;
 
+    /** How long the withdrawals of the last crowd will take. */
+    private long earlyMicros;
+
+    /** And those of the crowds before it. The last crowd cannot count on that time. */
+    private long earlierMicros;
+
     /** Orders whose cancels would queue behind each other, and how many of those cancels cannot wait until {@code soonMicros}. */
     record Crowd(Due first, Due last, long surplus) {
         boolean covers(Due due) {
@@ -39,16 +45,19 @@ final class CancelQueue {
         if (first == null || due.atMicros() >= cancelledAtMicros) {
             first = due;
             cancelledAtMicros = due.atMicros();
+            earlierMicros += earlyMicros;
+            earlyMicros = 0;
         }
         cancelledAtMicros += gapMicros;
         long lateMicros = cancelledAtMicros - due.atMicros() - graceMicros;
-        long surplus = (lateMicros - Math.max(0, first.atMicros() - soonMicros)) / gapMicros;
-        if (surplus > (worst == null ? 0 : worst.surplus)) {
+        earlyMicros = Math.max(earlyMicros, lateMicros);
+        long surplus = (lateMicros - Math.max(0, first.atMicros() - soonMicros - earlierMicros)) / gapMicros;
+        if (worst == null ? surplus > 0 : worst.first.equals(first) && surplus > worst.surplus) {
             worst = new Crowd(first, due, surplus);
         }
     }
 
-    /** The crowd with the largest surplus, if any has one. */
+    /** The first crowd that has a surplus, if any does. */
     @Nullable
     Crowd worst() {
         return worst;
