@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossvenue.core.Fees;
+import io.crossvenue.core.desk.Limits;
+import io.crossvenue.core.Refusal;
+import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.VenueTerms;
@@ -64,6 +67,23 @@ class AdmissionTest {
         shard.commit();
 
         assertThat(shard.ledger.orders().all()).hasSize(1);
+    }
+
+    /** Nothing is committed, since the leader counts what it has proposed, and planning so many would be slow. */
+    @Test
+    void ordersAreRefusedWhileTheShardHas400000Open() {
+        shard.change(new DeskChange.SetLimits("", new Limits(0, 0, 0, 0, 1_000_000, 500)));
+        IntStream.range(0, 400_000).forEach(each -> propose("o" + each));
+
+        assertThatThrownBy(() -> propose("one too many"))
+                .hasMessageContaining("400000 open orders")
+                .isInstanceOfSatisfying(
+                        Refusal.class, refusal -> assertThat(refusal.code()).isEqualTo(RefusalCode.NO_CAPACITY));
+    }
+
+    private void propose(String id) {
+        Terms terms = new Terms(Side.BUY, Outcome.YES, 1_00, 5_000, TimeInForce.GTC, 0);
+        shard.leader.submit(new OrderKey("T", "C", id), terms, TestShard.NEW);
     }
 
     private void limit(String venue) {

@@ -116,13 +116,16 @@ class OlderOrdersFirstTest {
         shard.b.shows(true, 4_900, 10);
         shard.change(new DeskChange.SetLimits("", new Limits(0, 0, 0, 0, 2_000, 2)));
         rest(terms(BUY, 1_000, 5_100, GTC));
-        shard.change(new DeskChange.SetLimits("", new Limits(0, 0, 0, 0, 2_000, 500)));
+        // The least cap that leaves it a child with which to rest again.
+        shard.change(new DeskChange.SetLimits("", new Limits(0, 0, 0, 0, 2_000, 3)));
         rest(terms(BUY, 10, 5_100, GTC));
 
         shard.b.asks(5_000, 1_000);
         shard.waitMillis(1);
 
         assertThat(shard.a.cancels).containsExactly(shard.a.child());
+        shard.a.reports(CANCELLED, 0);
+        assertThat(shard.b.orders).singleElement().matches(child -> child.sizeHundredths() == 1_00);
     }
 
     @Test
