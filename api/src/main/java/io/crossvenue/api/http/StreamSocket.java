@@ -71,7 +71,9 @@ abstract class StreamSocket implements StreamOutbox.Socket {
         this.channel = HttpApi.channel(call.request().connection());
         this.call = call;
         this.pings = pings;
-        this.unsent = new UnsentFrames(channel, new StreamBacklog(capacity.unsentFrames(), call.trader().name()));
+        this.unsent = new UnsentFrames(
+                channel,
+                new StreamBacklog(capacity.unsentFrames(), call.trader().name()));
         this.kernelBytes = kernelBytes;
     }
 

@@ -7,10 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.cancel.Lease;
+import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.router.front.Front;
-import io.crossvenue.core.order.Amendment;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -64,20 +64,22 @@ class FullQueuesTest {
         Routers.Node leader = routers.leader();
         routers.others(leader).forEach(node -> node.machine.disk().hangFor(1_000_000_000L));
         OrderRef open = new OrderRef.ByKey(key("open"));
-IntConsumer bar = n -> sendAlone(leader, front -> front.cancelOrBar(key("c" + n)));
+        IntConsumer bar = n -> answers.add(sendAlone(leader, front -> front.cancelOrBar(key("c" + n))));
 
-IntStream.range(0, 4_990).forEach(bar);
+        IntStream.range(0, 4_990).forEach(bar);
         CompletableFuture<?> last = sendAlone(leader, front -> front.submit(key("last"), buy(1)));
         routers.runFor(20);
-IntStream.range(4_990, 5_000).forEach(bar);
+        IntStream.range(4_990, 5_000).forEach(bar);
         CompletableFuture<?> order = sendAlone(leader, front -> front.submit(key("late"), buy(1)));
-        CompletableFuture<?> amendment = sendAlone(leader, front -> front.amend(ANN, open, new Amendment("more", 200_00, 0)));
+        CompletableFuture<?> amendment =
+                sendAlone(leader, front -> front.amend(ANN, open, new Amendment("more", 200_00, 0)));
         CompletableFuture<?> cancel = sendAlone(leader, front -> front.cancel(ANN, open));
 
         for (CompletableFuture<?> refused : List.of(order, amendment)) {
             assertThat(routers.refused(refused)).hasMessageContaining("log is behind");
             assertThat(routers.refused(refused).code()).isEqualTo(RefusalCode.NO_CAPACITY);
         }
+        answers.forEach(routers::result);
         routers.result(last);
         routers.result(cancel);
         routers.await(() -> routers.liveAtVenue() == 0);
