@@ -91,6 +91,6 @@ Each was forced on 40 seeds, and all 200 passed.
 The manual says that a fill which breaks it quarantines the venue, and so it did. Such fills stayed unbooked and their orders paused. No run tried putting the step back.
 
 **And wrong again.** The operator then made each *listing* whole, while the venue went on filling fractions. Five of seeds 84000001 to 84002000 broke a limit, each with a fill of 0.01 or 0.02 at a listing whose fee rounds to a cent.
-A listing's step is a claim about its fills too, and no router can keep a limit against a dollar's fee for each contract. The operator now leaves out a listing with a fee of its own. The manual names the assumption.
+A listing's step is a claim about its fills too, and no router can keep a limit against a dollar's fee for each contract. Seed 8 then did the same under a fee that rounds to 0.0001. So these seeds now have a fee that is never rounded, and leave out a venue of Kalshi's protocol. The manual names the assumption.
 
 **Still not drawn.** A disk that fails every write, and a fault of only the log's or the archive's volume. `SickDisksTest` and `HungDiskTest` script those.

@@ -6,7 +6,7 @@ import io.crossvenue.core.desk.ListingTerms;
 import io.crossvenue.core.money.Sizes;
 import io.crossvenue.lab.scenario.Scenario;
 import io.crossvenue.platform.Loop;
-import io.crossvenue.venue.config.ListingSettings;
+import io.crossvenue.venue.config.VenueSettings;
 import io.crossvenue.venue.random.Streams;
 import io.crossvenue.virtual.World;
 import java.util.List;
@@ -19,10 +19,18 @@ record CoarserStep(World world, Loop desk, SimCluster cluster, Scenario scenario
         STEP_MADE_WHOLE
     }
 
+    /** The venues go on filling fractions, so only a fee that is never rounded leaves every limit within a router's power. */
+    static final String EXACT_FEE = "{taker: {flat: '0.01'}, maker: {flat: '0.005'}, roundTo: '0.000001'}";
+
+    static boolean isDrawnBy(long seed) {
+        return Hardships.Kind.CLOSES_AMONG_MIXED_STEPS.isDrawnBy(seed)
+                && Streams.of(seed, "coarser step").nextBoolean();
+    }
+
     /** Call it when the traffic starts. */
     void perhapsEdit() {
-        RandomGenerator random = Streams.of(scenario.seed(), "coarser step");
-        if (Hardships.Kind.CLOSES_AMONG_MIXED_STEPS.isDrawnBy(scenario.seed()) && random.nextBoolean()) {
+        if (isDrawnBy(scenario.seed())) {
+            RandomGenerator random = Streams.of(scenario.seed(), "time of the coarser step");
             long spanNs = scenario.endMicros() * 1_000;
             desk.schedule(random.nextLong(spanNs / 4, spanNs), this::edit);
         }
@@ -31,7 +39,7 @@ record CoarserStep(World world, Loop desk, SimCluster cluster, Scenario scenario
     private void edit() {
         Contract contract = new Contract(Scenario.contractName(0), "", List.of());
         for (String venue : scenario.venueNames()) {
-            if (!hasOwnFee(venue, contract.name())) {
+            if (Objects.requireNonNull(scenario.venues().get(venue)).protocol() != VenueSettings.Protocol.KALSHI) {
                 contract = contract.withTerms(venue, ListingTerms.NONE.withSizeStep(Sizes.ONE));
             }
         }
@@ -42,12 +50,5 @@ record CoarserStep(World world, Loop desk, SimCluster cluster, Scenario scenario
                 front -> front.change(SimCluster.OPERATOR, change),
                 saved -> world.count(Happening.STEP_MADE_WHOLE),
                 why -> {});
-    }
-
-    /** The venue goes on filling fractions. Where a fee is rounded to a cent, an untrue step would hide what such a fill costs. */
-    private boolean hasOwnFee(String venue, String symbol) {
-        ListingSettings listing =
-                Objects.requireNonNull(scenario.venues().get(venue)).listings().get(symbol);
-        return listing != null && listing.fee() != null;
     }
 }

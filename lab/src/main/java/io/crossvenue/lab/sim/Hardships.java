@@ -1,6 +1,7 @@
 package io.crossvenue.lab.sim;
 
 import io.crossvenue.lab.scenario.Scenario;
+import io.crossvenue.venue.config.VenueSettings;
 import io.crossvenue.venue.random.Streams;
 import java.util.ArrayList;
 import java.util.List;
@@ -65,6 +66,15 @@ final class Hardships {
             if (random.nextDouble() < kind.shareOfSeeds) {
                 new Hardships(base, random, sets, events).add(kind);
             }
+        }
+        if (CoarserStep.isDrawnBy(seed)) {
+            base.venues().forEach((venue, settings) -> {
+                String key = "venues." + venue + ".";
+                if (settings.protocol() != VenueSettings.Protocol.KALSHI && !sets.contains(key + "protocol=kalshi")) {
+                    sets.removeIf(each -> each.startsWith(key + "fee.") || each.startsWith(key + "listings.C0.fee"));
+                    sets.add(key + "fee=" + CoarserStep.EXACT_FEE);
+                }
+            });
         }
     }
 
