@@ -27,6 +27,6 @@ The random test of freed names had failed 13 of its first 100 seeds. Most of tho
 - A leader now retires and frees nothing by itself until every router in use has told it of a copy that holds nothing more than its own desk. So after a restart with a router down, that upkeep waits until the router is back or retired.
 - A lost adjustment whose id has gone to another position comes back under an id that begins with `lost-` (`ReusedIds`). No shard has it by then, so it cannot double. If its own position has been adjusted since, it [may have been entered again](../limits-with-no-fix.md), and is only named.
 
-An operator's `admin retire` does not wait for routers, so the alert still names a correction that comes after it. A freed name's costs cannot be recalled, since its fills are gone. That shows in 3 of 100 seeds that free names before a copy turns up, which would now take a second restore, to the other branch. Sizes and cash are right there, and the alert names the contract.
+An operator's `admin retire` does not wait for routers, so the alert still names a correction that comes after it. A freed name's costs cannot be recalled, since its fills are gone. That shows in 3 of 100 seeds that free names before a copy turns up, which would now take a second restore, to the other branch. Sizes and cash are right there, and the alert names the contract. The strict form is marked as expected to fail in `RandomRepairsTest` and `DeskRepairTest`.
 
 **Test.** `RandomRepairsTest` cuts random histories of every kind of change at every point, and fails if a kind is not drawn. `DeskRepairTest` has the clashes, `DeskForkTest` restores shard 0 while another shard is away, and `CutOffCopyTest` while a router is.

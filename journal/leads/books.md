@@ -40,3 +40,5 @@
 | Carried sizes that offset each other: `reconcile`, closes and corrections | Not tried. |
 | `PositionReads.stakes` takes a later loss for the archive's | Not tried. |
 | `OrderWeight.TRADE` is too low; `LeaderCalls.turnAway` trusts its own clock | Not tried. |
+| Seed 84001002 shows a position that its venues have paid | No fault of the routers. Nine of them shared three feeds at each venue, so the leader heard no result from two venues, and it saved both once it had their feeds. The simulated operator now asks for enough feeds before positions are read. Run. |
+| No one test compares the books with a plain model under every fault | True. `RandomBooksTest` has the model, two venues, busts, new prices, adjustments, undos, results and retirements, but only a ledger that restarts: no failover, change of retention or freed name. `RandomDaysTest` has those on whole routers, but one venue, no new price or undo, and no model: it checks only that days stay the same and that their cash adds up. Read. |

@@ -28,3 +28,4 @@
 | A session was logged out while a shard was down for all | Did not reproduce in `SessionTest`. Not tried on real processes. |
 | A stock engine's replacement got "amendId is that of an old amendment" | Not tried. |
 | `lease --keep` cannot start while a shard is down | Not tried. |
+| An untraced 409 `overtaken`, under turns at sessions | No fault. Read in that run's record: a cancel-all of the contract was written 292 ms after the submit was decided, and got 503 `held-up`. That answer says that the cancel stands for the orders that surely came first. The checker takes every 503 for a request that was not saved. |

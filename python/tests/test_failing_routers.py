@@ -21,6 +21,7 @@ class Cluster:
         self.upgrade_refusals: dict[int, int] = {}
         self.contracts = {"A", "B"}
         self.orders: dict[str, Json] = {}
+        self.last_order: Json = {}
         self.heard: list[tuple[int, str]] = []
         self.waiting: list[tuple[int, str]] = []
 
@@ -55,6 +56,8 @@ class Cluster:
         return web.json_response({})
 
     async def order(self, request: web.BaseRequest) -> web.Response:
+        if request.method == "GET" and "clientOrderId" not in request.query:
+            return web.json_response(self.last_order | {"status": "filled", "version": 2})
         if request.method == "GET":
             return web.json_response({"orders": [self.orders[request.query["clientOrderId"]]]})
         terms = await request.json()
@@ -62,7 +65,8 @@ class Cluster:
             return web.json_response({"code": "id-in-use"}, status=409)
         traded = {"size": 0, "fees": "0", "averageNetPrice": None}
         state = {"orderId": "o1", "outcome": "yes", "status": "working", "filled": 0, "traded": traded, "version": 1}
-        return web.json_response(terms | state | {"fills": [], "corrections": [], "createdAt": terms["enterBy"]})
+        self.last_order = terms | state | {"fills": [], "corrections": [], "createdAt": terms["enterBy"]}
+        return web.json_response(self.last_order)
 
     async def stream(self, router: int, request: web.BaseRequest) -> web.StreamResponse:
         """A stream of books closes after one of each."""
@@ -186,3 +190,15 @@ def test_a_second_submit_of_an_id_gets_its_order_only_if_the_terms_are_the_same(
             await client.submit("A", "buy", 101, "0.55", client_order_id="hedge")
 
     play(Cluster(1), bot)
+
+
+@pytest.mark.parametrize("refusals", [{1: 429, 2: 429}, {0: 429, 1: 429, 2: 429}])
+def test_an_order_is_asked_about_while_no_stream_catches_up(refusals: dict[int, int]) -> None:
+    """A router that takes the stream never says that it is live, as if it were cut off."""
+    cluster = Cluster(3)
+    cluster.upgrade_refusals = refusals
+
+    async def bot(client: Client) -> None:
+        assert (await client.finished(await client.submit("A", "buy", 100, "0.55"))).status == "filled"
+
+    play(cluster, bot)

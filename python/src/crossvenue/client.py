@@ -79,7 +79,8 @@ class Client:
         except BaseException:
             await self._routers.close()
             raise
-        self._tasks = list(map(asyncio.create_task, (self._routers.watch(), self._follow(), self._settle_doubts())))
+        jobs = self._routers.watch(), self._follow(), self._ask_while_behind(), self._settle_doubts()
+        self._tasks = list(map(asyncio.create_task, jobs))
         return self
 
     async def __aexit__(self, *exception: object) -> None:
@@ -268,5 +269,13 @@ class Client:
                 logging.getLogger("crossvenue").warning("%s; checking your open orders", gap)
             except Refused as error:
                 logging.getLogger("crossvenue").warning("%s; asking about your open orders", error)
-                self._newest.ask_about_open()
                 await asyncio.sleep(1)
+
+    async def _ask_while_behind(self) -> None:
+        """It spares a stream that only moves to another router, and asks once more when one has caught up."""
+        seconds_behind = 0
+        while True:
+            await asyncio.sleep(1)
+            if seconds_behind >= 2:
+                self._newest.ask_about_open()
+            seconds_behind = 0 if self._stream.live else seconds_behind + 1

@@ -55,12 +55,17 @@ async def messages(routers: Routers, path: str, query: Callable[[], Mapping[str,
 
 
 async def first_cursor(routers: Routers, patience: float) -> str:
+    """It is empty if no router has room for a stream."""
     stream = messages(routers, "/v1/stream", lambda: {"heartbeat": "true"})
     try:
         async with asyncio.timeout(patience), aclosing(stream):
             return str((await anext(stream))["cursor"])
     except TimeoutError:
         raise Refused(0, "unavailable", "no router opened a WebSocket") from None
+    except Refused as refusal:
+        if refusal.status != 429:
+            raise
+        return ""
 
 
 class OrderStream:

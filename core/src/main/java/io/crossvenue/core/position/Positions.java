@@ -213,7 +213,7 @@ public final class Positions {
     }
 
     public SymbolUse symbolUse(Desk desk, Contract contract, long sinceMicros) {
-        return new SymbolUse(this, removedSymbols, desk, contract, sinceMicros);
+        return new SymbolUse(this, removedSymbols, desk, contract, sinceMicros, venue -> null);
     }
 
     /** Books the desk's adjustments and the orders in memory, unless positions have already begun. Returns whether it did. */

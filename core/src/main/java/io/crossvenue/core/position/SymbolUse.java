@@ -4,10 +4,13 @@ import io.crossvenue.core.desk.Adjustment;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.PastContracts;
+import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.money.Sizes;
+import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Listing;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -16,16 +19,42 @@ import org.jspecify.annotations.Nullable;
  * What ties a contract to the symbols that it has or had: size that is held under them, and fills that may yet be busted.
  *
  * @param sinceMicros a fill from before then no longer counts
+ * @param lastFilled by venue, the last child with a fill among the orders that are kept, where that has been looked up
  */
-public record SymbolUse(Positions positions, RemovedSymbols removed, Desk desk, Contract contract, long sinceMicros) {
-    /** Names a trader with a recent fill or correction on one of these venues. Empty if there is none. */
+public record SymbolUse(
+        Positions positions,
+        RemovedSymbols removed,
+        Desk desk,
+        Contract contract,
+        long sinceMicros,
+        Function<String, @Nullable Child> lastFilled) {
+    public SymbolUse knowing(Function<String, @Nullable Child> found) {
+        return new SymbolUse(positions, removed, desk, contract, sinceMicros, found);
+    }
+
+    /** Whether the venue may have a recent fill that no position shows, since releases up to 0.4.0 kept only net sizes. */
+    public boolean mayHideFillOn(String venue) {
+        return positions.marks().recordsSinceMicros() > sinceMicros
+                && (recordedOn(venue) != null || PastContracts.lastListing(desk, contract.name(), venue) != null)
+                && positions.start().archivedThrough() > 0;
+    }
+
+    /** Names a recent fill or correction on one of these venues. Empty if there is none. */
     public Optional<String> filledOn(Predicate<String> venues) {
         return traders()
                 .flatMap(trader -> position(trader).parts().stream()
                         .filter(part ->
                                 venues.test(part.venue()) && lastFillMicros(trader, part) > Math.max(0, sinceMicros))
                         .map(part -> trader + " has a fill on " + part.venue() + " that may yet be busted"))
-                .findFirst();
+                .findFirst()
+                .or(() -> desk.venues().stream()
+                        .map(VenueTerms::name)
+                        .filter(venues)
+                        .flatMap(venue -> Stream.ofNullable(lastFilled.apply(venue)))
+                        .filter(child -> child.endedAtMicros() > sinceMicros)
+                        .map(child ->
+                                "child " + child.id() + " has a fill on " + child.venue() + " that may yet be busted")
+                        .findFirst());
     }
 
     /** Names an unpaid position or a recent fill on its venue that may not be of this listing. Empty if there is none. */
@@ -45,6 +74,11 @@ public record SymbolUse(Positions positions, RemovedSymbols removed, Desk desk, 
                 .or(() -> filledOn(venue::equals))
                 .filter(use ->
                         recorded != null || !listing.equals(PastContracts.lastListing(desk, contract.name(), venue)));
+    }
+
+    public boolean lastFilledUnder(Listing listing) {
+        Child child = lastFilled.apply(listing.venue());
+        return child != null && child.intent().listing().equals(listing);
     }
 
     /** Whether it has its venue's last symbol stand for the other outcome. */

@@ -7,6 +7,7 @@ import static io.crossvenue.core.desk.Desks.trader;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.Fees;
 import io.crossvenue.core.Refusal;
@@ -16,6 +17,8 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 class DeskRepairTest {
     private static final Kill ANN = new Kill(Kill.Scope.TRADER, "ann");
@@ -290,6 +293,15 @@ class DeskRepairTest {
         assertThat(taken.notPutBack()).isEmpty();
         assertThat(freed.ledger.positions().of("ann", "C0").size()).isEqualTo(800_00);
         assertThat(freed.notPutBack()).contains("the earlier costs in C0");
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/w13-repair-and-freed-names.md", withExceptions = MultipleFailuresError.class)
+    void aLostUndoComesBackWithItsCostThoughShard0HasFreedTheName() {
+        ShardBooks healthy = retiredFlat().save("olga", UNDO_SALE);
+        ShardBooks first = freedAndRepaired(healthy);
+
+        assertSoftly(promise -> promise.assertThat(first.books()).isEqualTo(healthy.books()));
     }
 
     private static ShardBooks retiredFlat() {

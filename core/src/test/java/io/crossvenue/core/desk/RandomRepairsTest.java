@@ -1,11 +1,13 @@
 package io.crossvenue.core.desk;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -13,6 +15,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Random histories of the desk, cut at every point as by a restore, and repaired. */
 class RandomRepairsTest {
@@ -129,12 +133,30 @@ class RandomRepairsTest {
         }
     }
 
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void inMostHistoriesEvenTheCostsComeBack(int seed) {
+        repairsAfterFreeing(seed).forEach(each -> assertSame(each.payable, each.repaired, "shard 0", each.cut));
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/w13-repair-and-freed-names.md", withExceptions = MultipleFailuresError.class)
+    void theBooksEqualTheUncutOnesThoughShard0HasFreedNames() {
+        Optional<Freed> wrong = manySeeds()
+                .boxed()
+                .flatMap(seed -> repairsAfterFreeing(seed).stream())
+                .filter(each -> !each.repaired.books().equals(each.uncut.books()))
+                .findFirst();
+
+        assertSoftly(promise -> promise.assertThat(wrong).isEmpty());
+    }
+
     private static List<Revision> lostBranch(List<Revision> all, int cut) {
         return all.subList(0, Math.min(all.size(), cut + 1 + cut % 20));
     }
 
     /** @param payable the uncut books, less the adjustments on names that both branches have freed */
-    private record Freed(int cut, ShardBooks repaired, ShardBooks payable) {}
+    private record Freed(int cut, ShardBooks repaired, ShardBooks uncut, ShardBooks payable) {}
 
     /** It also checks the alert, and a shard that lost nothing. */
     private static List<Freed> repairsAfterFreeing(int seed) {
@@ -154,7 +176,7 @@ class RandomRepairsTest {
             List<Adjustment> unpayable = new ArrayList<>();
             ShardBooks expected = withoutLateAdjustments(lost, cut, stillTaken.get(false), unpayable);
 
-            repairs.add(new Freed(cut, first, expected.save(Revision.UPKEEP, rest)));
+            repairs.add(new Freed(cut, first, uncut, expected.save(Revision.UPKEEP, rest)));
             assertThat(unpayable).allMatch(each -> first.notPutBack().contains(ContractRepair.describe(each)));
             assertSame(uncut, new ShardBooks(lost).adopt(first.desk()), "a shard that lost nothing", cut);
         }

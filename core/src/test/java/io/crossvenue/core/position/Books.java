@@ -208,6 +208,18 @@ final class Books {
         return takes(symbol, venue, 0);
     }
 
+    /** The order is one that only the archive knows of. */
+    boolean takesBeside(Order archived, String symbol, String venue, long fillsCountSinceMicros) {
+        return ledger.positions()
+                .symbolUse(ledger.desk(), ledger.desk().contract(CONTRACT), fillsCountSinceMicros)
+                .knowing(on -> archived.children().stream()
+                        .filter(child -> child.venue().equals(on))
+                        .findAny()
+                        .orElse(null))
+                .otherThan(new Listing(venue, symbol, Outcome.YES))
+                .isEmpty();
+    }
+
     boolean takesOnceFillsAreOld(String symbol, String venue) {
         return takes(symbol, venue, cut());
     }

@@ -144,6 +144,16 @@ class BooksTest {
     }
 
     @Test
+    void soDoesAFillThatOnlyTheArchiveShows() {
+        Books earlier = new Books();
+        Order archived = earlier.fill("alder", 100, 4_000);
+
+        assertThat(books.takesBeside(archived, "NEXT", "alder", 0)).isFalse();
+        assertThat(books.takesBeside(archived, "NEXT", "birch", 0)).isTrue();
+        assertThat(books.takesBeside(archived, "NEXT", "alder", earlier.cut())).isTrue();
+    }
+
+    @Test
     void aDayWhoseResultIsNoLongerKeptIsRefused() {
         books.fill("alder", 100, 4_000);
         books.resolve("alder", 10_000);

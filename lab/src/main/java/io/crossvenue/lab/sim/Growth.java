@@ -12,6 +12,7 @@ import io.crossvenue.venue.config.VenueEvent;
 import io.crossvenue.virtual.Machine;
 import io.crossvenue.virtual.Storage;
 import io.crossvenue.virtual.World;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -56,6 +57,8 @@ final class Growth {
 
     /** How long a shortage of feeds outlasts the faults. */
     private static final long SHORTAGE_NS = 15_000 * MILLIS;
+
+    private static final Duration RESULTS_HEARD_WITHIN = Duration.ofSeconds(10);
 
     private static final String FEEDS_ADVICE = "allows a feed for every router";
     private static final Pattern RESTART = Pattern.compile("router ([0-9]+) to be restarted");
@@ -205,21 +208,31 @@ final class Growth {
         if (waitingFor.toString().contains(FEEDS_ADVICE)
                 && world.nowNs() > faultsEndNs + SHORTAGE_NS
                 && feedsAskedFor < cluster.routers.size()) {
-            askForFeeds();
+            askForFeeds("a move that waits");
         }
     }
 
-    /** The desk's file need not state a venue's limit, so routers can be added beyond it. */
-    private void askForFeeds() {
+    /** A leader that a venue allows no feed hears none of its results, although no move need be waiting. */
+    void endShortageOfFeeds() {
+        if (feedsAskedFor < cluster.routers.size() && askForFeeds("the venues' results")) {
+            world.runFor(RESULTS_HEARD_WITHIN);
+        }
+    }
+
+    /** The desk's file need not state a venue's limit, so routers can be added beyond it. Returns whether any was too low. */
+    private boolean askForFeeds(String purpose) {
+        boolean any = false;
         feedsAskedFor = cluster.routers.size();
         for (String venue : scenario.venueNames()) {
             Integer allowed =
                     Objects.requireNonNull(scenario.venues().get(venue)).sessions();
             if (allowed != null && allowed < feedsAskedFor) {
-                story.accept("For a move that waits: feeds raised to " + feedsAskedFor + " at " + venue);
+                story.accept("For " + purpose + ": feeds raised to " + feedsAskedFor + " at " + venue);
                 cluster.play(venue, new VenueEvent.SetSettings(SettingsChange.ofSessions(feedsAskedFor), null));
+                any = true;
             }
         }
+        return any;
     }
 
     /** A router that is behind might refuse what the cluster would do, so it is not asked. */

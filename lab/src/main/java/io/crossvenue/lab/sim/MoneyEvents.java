@@ -32,6 +32,7 @@ final class MoneyEvents {
     private final Payout correction;
     private boolean working;
     private boolean over;
+    private boolean resolved;
     private boolean corrected;
     private boolean retired;
 
@@ -64,6 +65,10 @@ final class MoneyEvents {
         }
     }
 
+    boolean hasResults() {
+        return resolved;
+    }
+
     /** Lets the operator finish, and records what that has changed. */
     void record(PositionRecord record) {
         over = true;
@@ -87,6 +92,7 @@ final class MoneyEvents {
 
     private void resolve() {
         world.count(Drawn.RESOLVED);
+        resolved = true;
         scenario.venueNames()
                 .forEach(venue -> cluster.play(
                         venue, new VenueEvent.Resolve(contract, BigDecimal.valueOf(5L * random.nextInt(3), 1))));

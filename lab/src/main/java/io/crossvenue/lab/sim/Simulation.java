@@ -109,6 +109,9 @@ public final class Simulation {
         checker.tradersLeft(new MoneyCheck(cluster.venues, world.wallMicros()));
         boolean quiesced = quiesceAndInspect();
         if (quiesced) {
+            if (money.hasResults()) {
+                cluster.growth.endShortageOfFeeds();
+            }
             try (PositionRecord positions = new PositionRecord(folder)) {
                 money.record(positions);
                 new SimPositions(desk, cluster, setup.scenario(), positions).record(world);

@@ -6,6 +6,7 @@ import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.ContractRules;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.ledger.ContractUse;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.ledger.PositionCommand;
@@ -13,6 +14,7 @@ import io.crossvenue.core.ledger.Relisting;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.market.Market;
 import io.crossvenue.core.money.Sizes;
+import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Listing;
 import io.crossvenue.core.position.SymbolUse;
 import io.crossvenue.router.call.Caller;
@@ -59,8 +61,7 @@ public final class ContractChecks {
 
     /** Runs the task if the contracts may be saved. Otherwise it throws a {@link Refusal}, or refuses the caller later. */
     public void checkListings(Caller caller, List<Contract> proposed, Runnable fit) {
-        List<Place> unrecorded =
-                proposed.stream().flatMap(this::heldUnderUnrecordedSymbols).toList();
+        List<Place> unrecorded = proposed.stream().flatMap(this::placesToLookUp).toList();
         if (unrecorded.isEmpty()) {
             checkListings(proposed, place -> null);
             fit.run();
@@ -73,18 +74,29 @@ public final class ContractChecks {
         });
     }
 
-    private Stream<Place> heldUnderUnrecordedSymbols(Contract next) {
+    private Stream<Place> placesToLookUp(Contract next) {
         return useIfRelisted(next).stream()
-                .flatMap(use -> listingsOf(next)
-                        .filter(listing -> use.recordedOn(listing.venue()) == null
-                                && use.otherThan(listing).isPresent())
-                        .map(listing -> new Place(next.name(), listing.venue())));
+                .flatMap(use -> ahead().desk().venues().stream()
+                        .map(VenueTerms::name)
+                        .filter(venue -> needsLastFill(next, use, venue))
+                        .map(venue -> new Place(next.name(), venue)));
     }
 
-    private void checkListings(List<Contract> proposed, Function<Place, @Nullable Listing> lastFilled) {
+    /** Whether size is held there under a symbol that was not recorded, or the edit could pass over a fill that no position shows. */
+    private boolean needsLastFill(Contract next, SymbolUse use, String venue) {
+        Listing listing = next.on(venue);
+        Listing recorded = use.recordedOn(venue);
+        boolean changes = listing != null && !listing.equals(recorded);
+        return (listing != null && recorded == null && use.otherThan(listing).isPresent())
+                || ((changes || isAnotherMarket(next)) && use.mayHideFillOn(venue));
+    }
+
+    private void checkListings(List<Contract> proposed, Function<Place, @Nullable Child> lastFilled) {
         ContractRules.check(ahead().desk(), new DeskChange.PutContracts(proposed));
         Relisting.check(ahead(), proposed, this::isAnotherMarket);
-        proposed.forEach(next -> useIfRelisted(next).ifPresent(use -> checkHeld(next, use, lastFilled)));
+        proposed.forEach(next -> useIfRelisted(next)
+                .ifPresent(use ->
+                        checkHeld(next, use.knowing(venue -> lastFilled.apply(new Place(next.name(), venue))))));
         term.leader.propose(new PositionCommand.AwaitRelisting(
                 proposed.stream()
                         .filter(next -> market.keeps(next.name()) && Relisting.swapsListing(ahead().desk(), next))
@@ -122,7 +134,7 @@ public final class ContractChecks {
     }
 
     /** Refuses listings that a position in the contract may have nothing to do with. */
-    private void checkHeld(Contract next, SymbolUse use, Function<Place, @Nullable Listing> lastFilled) {
+    private void checkHeld(Contract next, SymbolUse use) {
         String name = next.name();
         if (isAnotherMarket(next)) {
             refuseIf(unpaid(name)
@@ -130,7 +142,7 @@ public final class ContractChecks {
                     .map(held -> held + " in " + name + OTHER_MARKET));
         }
         listingsOf(next)
-                .filter(listing -> !listing.equals(lastFilled.apply(new Place(name, listing.venue()))))
+                .filter(listing -> !use.lastFilledUnder(listing))
                 .forEach(listing -> refuseIf(use.otherThan(listing)
                         .map(held -> held + " in " + name + (use.turns(listing) ? TURNED : OTHER_MARKET))));
     }

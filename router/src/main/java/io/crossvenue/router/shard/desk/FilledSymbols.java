@@ -2,7 +2,6 @@ package io.crossvenue.router.shard.desk;
 
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.order.Child;
-import io.crossvenue.core.order.Listing;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderFilter;
 import io.crossvenue.router.archive.FinishedOrders;
@@ -17,7 +16,10 @@ import java.util.Map;
 import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the symbols of some contracts' last fills among the orders that are kept. No other record has one that 0.5.0 removed. */
+/**
+ * Finds some contracts' last fills among the orders that are kept. No other record has a symbol that 0.5.0 removed, or a fill
+ * whose order had been archived before 0.5.0.
+ */
 final class FilledSymbols {
     private static final int PAGE = 100;
 
@@ -42,9 +44,8 @@ final class FilledSymbols {
     }
 
     @Nullable
-    Listing at(Place place) {
-        Child child = lastFilled.get(place);
-        return child == null ? null : child.intent().listing();
+    Child at(Place place) {
+        return lastFilled.get(place);
     }
 
     private void search(int index, long beforeNumber, Runnable then) {
