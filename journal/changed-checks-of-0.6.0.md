@@ -124,3 +124,16 @@ A model-run reader who wrote none of the changes read the changed lines of the t
 | `MassCancelOrderTest`, `SessionTest`, `RandomEnginesTest`, `RelistingTest`, `ClusterInitTest`, `PullOutlivesItsRouterTest`, and Kalshi's pause | Stricter. |
 | The campaign | It draws more hardships, so some seeds take another course. `CampaignTest` runs those on top of its count. |
 | All others | They lost their marks, or follow new signatures. |
+
+## A second look at six weaker checks
+
+A model-run developer wrote these verdicts, and nobody else has checked them. Only the first was run.
+
+| Check | Verdict |
+|---|---|
+| `OlderOrdersFirstTest`'s cap | **Tightened** from 500 to 3, and the child is now checked. The old cap of 2 still fails, and was wrong: the order gave up its resting child to spend its last one on 1 contract of 10, and could never rest again. |
+| `OrderQueueTest`, 4 s to 10 s | The old form was wrong. Its input is the first 4 s of `aLongOutagesBacklogIsNoFloodWhileTheLeaderKeepsUpWithIt`, which forbids shedding, and only shedding can shorten that queue. The 4 s still hold for a queue that was not inherited. |
+| `FaultRecord.mayHoldUp` | The old form was wrong. A child in a cut link is held up until that link heals, even if its router has a new machine, and [such a child may fill late](../docs/routing.md#expiry). |
+| `EndCheck`'s excuse | The old form took the time of hearing for the time of ending. The excuse starts only once an archive holds the ended order. Its trader does hear late, and no check now bounds that. |
+| `FrozenRouterTest` | The old form ran QuickFIX/J against two bare sockets, so no router could make it pass. **Still weaker:** nothing shows that a lease survives the manual's loop. |
+| The load's traders | **Still kinder, with no strict form.** The old ones broke [the manual's rules](../docs/api.md#repeating-under-load) on connections and repeats, but a router should bear such clients. Showing whether it does needs real processes on many cores. |

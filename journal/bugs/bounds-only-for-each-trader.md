@@ -9,4 +9,4 @@
 **Cost.** A session that is logged out leaves its requests to its engine's replay, and its cancels past the first 100 may be among them. A request counts as 2 KB, which is an estimate.
 
 **Test.** `OrderBudgetTest.cancelAllsHaveABoundForTheShardAndEachThatSelectsAnOrderIsCarriedOut` and `SessionBudgetTest`. `FullQueuesTest` covers three older bounds.
-No test was added for 400,000 open orders, the positions' bytes, 5,000 uncommitted entries or 30,000 renewals.
+The tests of 400,000 open orders, the positions' bytes, 5,000 uncommitted entries and 30,000 renewals [came later](../leads/load.md).

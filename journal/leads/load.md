@@ -3,9 +3,9 @@
 | Lead | Outcome |
 |---|---|
 | Seed 144's `wrong-position` | No fault (run). The shard was down until under a second before positions were read, and a contract's result was not yet booked. Read 1 s or 3 s later, they are right. |
-| Disks that hang for long | Run: 117 of 120 seeds passed. 83600046 and 83600070 lack only a payout, under a second after an outage, as seed 144 did. They were not read again later. 83600010 is [open, with no test](../bugs/missed-elections-delay-a-leader.md). |
+| Disks that hang for long | Run: 117 of 120 seeds passed. 83600046 and 83600070 lack only a payout, under a second after an outage, as seed 144 did. They were not read again later. 83600010 is [fixed](../bugs/missed-elections-delay-a-leader.md). |
 | Seed 73003806 | [The check is fixed](../bugs/z5-false-alarms-of-the-simulator.md). The seed was not replayed. |
-| Four bounds with no test | Positions' bytes and 30,000 renewals now have one. 400,000 open orders and 5,000 uncommitted entries have none: a test of the first was too slow, and one of the second met the venue's message limit first. |
+| Four bounds with no test | Each now has one. `AdmissionTest` has 400,000 open orders, and `FullQueuesTest` 5,000 uncommitted entries, to within ten. |
 | `CancelAllHandler`'s waiting lines | [Already fixed](../bugs/bounds-only-for-each-trader.md) (read). |
 | A sixth trader's stream gets 4429 | [Fixed](../bugs/few-readers-fill-a-budget.md). |
 | 16 of 47,000 submits unanswered at a full router | Not tried. By reading, a request can cross the close of a spare or silent connection. |
@@ -19,7 +19,12 @@
 | A FIX session that logs on with a shard down forgets no order | [Fixed](../bugs/session-forgets-no-order.md). |
 | P207 in the promise check's `flood` | Probably the judge's fault (read). It adds up two bots' orders in a contract that it takes to be theirs alone, but the flooders trade every contract. |
 | Refusals outlast a flood; a first long pause costs an election | Open (`ThrottleTest`, `FirstLongPauseTest`). [The arguments](../limits-with-no-fix.md#overload) come from reading. |
-| Storms of moves | Open, with no test. Not tried. |
+| Storms of moves | Open, with no test. Not tried. The cause that is left, new connections with no slices, is in the real ports, which virtual time does not run. |
+| A new leader starts with half a burst | [Open](../bugs/new-leader-passes-a-limit.md) (run, `TightLimitsTest`). |
+| Quotes that last under a second fill late | [Open](../bugs/short-quotes-outrun-their-cancels.md) (run, `EarlyWithdrawalsTest`). |
+| Two crowds of expiries on one venue | [Fixed](../bugs/crowds-share-a-venue.md) (run). |
+| Pongs on many streams that are never read | Not tried. By reading, they are [in no budget](../bugs/stalled-streams-fill-direct-memory.md) for all sockets together. |
+| Seed 1382's `fill-after-expiry` on `0b972b5a` | Not traced. Cancels were read over a second after two disks had stopped hanging. |
 
 ## Campaigns
 

@@ -2,6 +2,7 @@ package io.crossvenue.core.lead;
 
 import static io.crossvenue.core.lead.TestOrders.terms;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.Fees;
 import io.crossvenue.core.desk.DeskChange;
@@ -30,6 +31,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** A standing book rests on a venue that takes 100 messages a second, of which 20 may be queries. */
 class TightLimitsTest {
@@ -48,6 +51,21 @@ class TightLimitsTest {
         venue.guarantees = Guarantees.ALL.withListedTotals(true);
         venue.shows(true, 5_000, 10);
         IntStream.range(0, BOOK).forEach(i -> book.add(rest(terms(Side.BUY, 10, 3_000, TimeInForce.GTC))));
+    }
+
+    /** No time passes, so the venue takes one second's messages at most. */
+    @Test
+    @ExpectedToFail(
+            value = "a new leader starts with half a burst, whatever the last one has spent",
+            withExceptions = MultipleFailuresError.class)
+    void aHandoverInAMassCancelKeepsToTheLimit() {
+        shard.waitMillis(2_000);
+        book.forEach(shard::cancel);
+        assertThat(venue.cancels).hasSizeBetween(50, 100);
+
+        shard.newLeader();
+
+        assertSoftly(promise -> promise.assertThat(venue.cancels.size()).isLessThanOrEqualTo(100));
     }
 
     @ParameterizedTest
