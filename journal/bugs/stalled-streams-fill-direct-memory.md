@@ -13,4 +13,4 @@
 **What stays.** The pongs of a client that pings and never reads are bounded only for each socket.
 
 **Test.** `OrderWebSocketTest`: `framesThatASocketHasNoRoomForCountUntilTheyAreReadOrDropped` and `pastTheBudgetForSuchFramesOnlyAReaderWhoLagsIsDropped`.
-The second fails when frames are not charged. The tester's script now passes with 3,200 streams. Direct memory peaked there at 268 MB, four times the budget, probably because a few frames keep whole chunks of Netty's pool.
+The second fails when frames are not charged. The tester's script now passes at both sizes. Direct memory peaked at 268 MB and 934 MB, about four times the budget and half of the limit, probably because a few frames keep whole chunks of Netty's pool.
