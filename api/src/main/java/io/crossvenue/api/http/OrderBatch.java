@@ -16,6 +16,7 @@ import io.crossvenue.core.order.TimeInForce;
 import io.crossvenue.router.call.Timing;
 import io.crossvenue.router.front.Front;
 import io.crossvenue.router.front.PendingAnswer;
+import io.vertx.core.buffer.Buffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -23,7 +24,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
 
@@ -96,7 +96,7 @@ final class OrderBatch {
     private static CompletableFuture<HttpAnswer> start(
             HttpCall call, Map<String, List<Change>> changes, Runnable giveBack) {
         List<CompletableFuture<?>> sent = new ArrayList<>();
-        Map<String, List<CompletableFuture<Consumer<JsonOut>>>> outcomes = new LinkedHashMap<>();
+        Map<String, List<CompletableFuture<Buffer>>> outcomes = new LinkedHashMap<>();
         changes.forEach((name, list) -> outcomes.put(
                 name,
                 list.stream()
@@ -109,8 +109,8 @@ final class OrderBatch {
                 .whenComplete((done, failure) -> giveBack.run())
                 .thenApply(done -> HttpAnswer.ok(
                         outcomes,
-                        (out, all) -> all.forEach((name, list) -> out.list(
-                                name, list, (one, outcome) -> outcome.join().accept(one)))));
+                        (out, all) -> all.forEach((name, list) -> out.rendered(
+                                name, list.stream().map(CompletableFuture::join).toList()))));
     }
 
     private static List<Change> read(
@@ -141,24 +141,28 @@ final class OrderBatch {
         return new Change(timing -> front.submit(key, terms, timing), OrderCalls::submitStatus);
     }
 
-    /** Whatever becomes of one change, even at once, the others' outcomes must still be told. */
-    private static CompletableFuture<Consumer<JsonOut>> start(
-            Change change, Timing timing, List<CompletableFuture<?>> sent) {
+    /**
+     * Whatever becomes of one change, even at once, the others' outcomes must still be told. Each is rendered as it comes, and
+     * only that is kept, since a hundred whole orders could fill the heap.
+     */
+    private static CompletableFuture<Buffer> start(Change change, Timing timing, List<CompletableFuture<?>> sent) {
         CompletableFuture<Front.Accepted> answer;
         try {
             answer = change.send.apply(timing);
         } catch (RuntimeException failure) {
             answer = CompletableFuture.failedFuture(failure);
         }
-        sent.add(answer);
-        return answer.handle((accepted, failure) -> failure == null
+        CompletableFuture<Buffer> outcome = answer.handle((accepted, failure) -> failure == null
                 ? saved(change.status.applyAsInt(accepted), accepted.order())
-                : Problem.of(failure)::write);
+                : JsonOut.render(Problem.of(failure), (out, problem) -> problem.write(out)));
+        sent.add(outcome);
+        return outcome;
     }
 
-    private static Consumer<JsonOut> saved(int status, Order order) {
+    private static Buffer saved(int status, Order order) {
         OrderParts parts = OrderParts.small(
                 order, order.fills().size(), order.corrections().size());
-        return out -> out.number("status", status).object("order", parts, OrderJson::write);
+        return JsonOut.render(
+                parts, (out, shown) -> out.number("status", status).object("order", shown, OrderJson::write));
     }
 }

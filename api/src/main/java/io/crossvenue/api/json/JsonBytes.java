@@ -76,6 +76,12 @@ final class JsonBytes {
         end += length;
     }
 
+    void copy(Buffer rendered) {
+        makeRoom(rendered.length());
+        rendered.getBytes(bytes, end);
+        end += rendered.length();
+    }
+
     void quoted(String text) {
         int length = text.length();
         makeRoom(ESCAPE_BYTES * length + 2);

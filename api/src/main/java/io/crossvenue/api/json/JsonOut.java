@@ -147,6 +147,16 @@ public final class JsonOut {
         return closed(']');
     }
 
+    /** A list of objects that {@link #render} has made. */
+    public JsonOut rendered(String name, List<Buffer> objects) {
+        field(name).mark('[');
+        for (Buffer object : objects) {
+            json.separate();
+            json.copy(object);
+        }
+        return closed(']');
+    }
+
     private <T> JsonOut braced(T value, Shape<T> shape) {
         json.mark('{');
         shape.write(this, value);

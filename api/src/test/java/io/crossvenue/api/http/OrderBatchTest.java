@@ -3,8 +3,15 @@ package io.crossvenue.api.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.crossvenue.core.Refusal;
+import io.crossvenue.core.order.Order;
 import io.crossvenue.router.call.Timing;
+import io.crossvenue.router.front.Front;
+import java.lang.ref.WeakReference;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -26,6 +33,34 @@ class OrderBatchTest {
         assertThat(answer.valueStream().map(list -> list.get(0).path("status").asInt()))
                 .containsExactly(202, 503, 201);
         assertThat(answer.at("/cancel/0/order/orderId").asText()).isEqualTo("K1");
+    }
+
+    @Test
+    void aBatchKeepsNoOrderWhileItWaitsForItsSlowestChange() throws Exception {
+        CountDownLatch bothSent = new CountDownLatch(1);
+        CompletableFuture<Front.Accepted> slowest = new CompletableFuture<>();
+        AtomicReference<WeakReference<Order>> answered = new AtomicReference<>();
+        server.front.onSubmit = () -> {
+            if (answered.get() != null) {
+                bothSent.countDown();
+                return slowest;
+            }
+            Order order = ScriptedFront.order(1, "long", 100);
+            answered.set(new WeakReference<>(order));
+            return CompletableFuture.completedFuture(new Front.Accepted(order, false));
+        };
+        String batch = "{\"submit\": [" + TestServer.ORDER + ", " + TestServer.ORDER + "]}";
+        var answer = CompletableFuture.supplyAsync(() -> server.call("POST", "/v1/batch", ScriptedFront.ALICE, batch));
+        bothSent.await();
+
+        System.gc();
+        boolean released = answered.get().refersTo(null);
+        slowest.completeExceptionally(new Refusal(Refusal.Kind.UNAVAILABLE, "as scripted"));
+
+        assertThat(released).isTrue();
+        JsonNode outcomes = TestServer.JSON.readTree(answer.get().body());
+        assertThat(outcomes.at("/submit/0/order/fillsBefore").asInt()).isEqualTo(100);
+        assertThat(outcomes.at("/submit/1/status").asInt()).isEqualTo(503);
     }
 
     @Test

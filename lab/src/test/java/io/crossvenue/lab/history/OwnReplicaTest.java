@@ -15,8 +15,11 @@ import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.core.plan.MergedBook;
+import io.crossvenue.core.session.FixSession;
+import io.crossvenue.core.session.SessionEpoch;
 import io.crossvenue.replication.ReplicationEvent;
 import io.crossvenue.router.RouterEvent;
+import io.crossvenue.router.call.Timing;
 import io.crossvenue.router.front.Cursor;
 import io.crossvenue.router.front.Front;
 import io.crossvenue.router.front.PendingAnswer;
@@ -26,6 +29,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reads and streams come from followers, and are as right as a leader's. */
 class OwnReplicaTest {
@@ -117,6 +122,37 @@ class OwnReplicaTest {
         }
 
         assertThat(routers.count(RouterEvent.LARGE_ORDER_NAMED)).isPositive();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theLeaderOnlyNamesALargeOrderWhoseSubmitIsRepeated(boolean finished) {
+        Routers routers = Routers.trading(1);
+        Routers.Node follower = routers.follower();
+        OrderRef ref = new OrderRef.ById(routers.rest("a").id());
+        for (int n = 1; n <= 40; n++) {
+            Amendment smaller = new Amendment("a" + n, Sizes.of(100 - n), RESTING.limit());
+            routers.ask(front -> front.amend(ANN, ref, smaller));
+            routers.runFor(20);
+        }
+        if (finished) {
+            routers.cancel("a");
+        }
+        routers.runFor(10_000);
+        Order order = routers.order("a");
+        FixSession.Id session = new FixSession.Id(ANN.name(), "ENGINE");
+        SessionEpoch epoch = routers.ask(front -> front.openSession(session, 1, true, Timing.NONE))
+                .epoch();
+        long named = routers.count(RouterEvent.LARGE_ORDER_NAMED);
+
+        Front.Accepted repeat = routers.result(follower.send(front -> front.submit(key("a"), RESTING)));
+        Front.Accepted close =
+                routers.result(follower.send(front -> front.closeFor("ops", key("a"), RESTING, Timing.NONE)));
+        Order resent = routers.result(follower.send(front -> front.ruleOut(epoch, key("a"), RESTING, null)));
+
+        assertThat(List.of(repeat, close)).containsOnly(new Front.Accepted(order, false));
+        assertThat(resent).isEqualTo(order);
+        assertThat(routers.count(RouterEvent.LARGE_ORDER_NAMED)).isEqualTo(named + 3);
     }
 
     @Test

@@ -3,6 +3,10 @@ package io.crossvenue.router.archive;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.platform.Tables;
 import io.crossvenue.platform.Tables.Table;
+import io.crossvenue.router.Codec;
+import java.lang.ref.WeakReference;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -10,7 +14,12 @@ import org.jspecify.annotations.Nullable;
 final class OrderSeries {
     private static final byte[] END = Rows.version(Long.MAX_VALUE);
 
+    private static final int LONG_ORDER_BYTES = 32 << 10;
+
     private final Tables tables;
+
+    /** By version. Those who ask about one long order share a copy, which may take megabytes, for as long as any holds it. */
+    private final Map<Long, WeakReference<Order>> longOrders = new ConcurrentHashMap<>();
 
     /** Orders that are read one after another are often neighbours, and a row never changes. */
     private volatile @Nullable OrderRow lastRead;
@@ -49,8 +58,22 @@ final class OrderSeries {
 
     @Nullable
     Order at(long version) {
-        OrderRow row = rowOf(version);
-        return row == null ? null : row.order(row.indexOf(version));
+        WeakReference<Order> shared = longOrders.get(version);
+        Order order = shared == null ? null : shared.get();
+        return order != null ? order : decode(version);
+    }
+
+    private @Nullable Order decode(long version) {
+        byte[] encoded = encodedAt(version);
+        if (encoded == null) {
+            return null;
+        }
+        Order order = Codec.decode(encoded, Order.class);
+        if (encoded.length >= LONG_ORDER_BYTES) {
+            longOrders.values().removeIf(each -> each.refersTo(null));
+            longOrders.put(version, new WeakReference<>(order));
+        }
+        return order;
     }
 
     byte @Nullable [] encodedAt(long version) {

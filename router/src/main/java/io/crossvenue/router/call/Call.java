@@ -42,10 +42,10 @@ public sealed interface Call {
         return this instanceof Submit || !writes();
     }
 
-    /** Answered with {@link Notice.One}. */
+    /** Answered with {@link Notice.One} or {@link Notice.OneAt}. */
     record Submit(OrderKey key, Terms terms) implements Call, Write {}
 
-    /** See {@code Front.ruleOut}. Answered with {@link Notice.One}, or refused. It changes no order, so it is no {@link Write}. */
+    /** See {@code Front.ruleOut}. Answered as a {@link Submit} is, or refused. It changes no order, so it is no {@link Write}. */
     record RuleOut(
             OrderKey key, @Nullable Terms terms, @Nullable FirstSentOrders own) implements Call {}
 
@@ -77,11 +77,11 @@ public sealed interface Call {
     /** Answered with {@link Notice.One}. */
     record Get(String owner, OrderRef order) implements Call {}
 
-    /** Answered with {@link Notice.One}. */
+    /** Answered with {@link Notice.One} or {@link Notice.OneAt}. */
     @StoredAs("Settle")
     record SettleByHand(String childId, List<Execution> fills, String note, boolean route) implements Call, Write {}
 
-    /** Answered with {@link Notice.One}. */
+    /** Answered with {@link Notice.One} or {@link Notice.OneAt}. */
     record Resume(String orderId) implements Call, Write {}
 
     /** Answered with {@link Notice.Saved}. */

@@ -169,8 +169,7 @@ public final class ClusterFront implements Front {
         return dispatch.on(
                 shardOf(key.contract()),
                 key.trader(),
-                client -> client.calls.call(
-                        key.trader(), new Call.Submit(key, terms), timing, waitedNs, ShardClient::accepted));
+                client -> client.change(key.trader(), new Call.Submit(key, terms), timing, waitedNs));
     }
 
     @Override

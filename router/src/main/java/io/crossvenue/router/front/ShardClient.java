@@ -57,18 +57,20 @@ final class ShardClient {
                 router -> EncodedLink.handler(Notice.class, links.newHandler()));
     }
 
-    static Front.Accepted accepted(Notice answer) {
+    private static Front.Accepted accepted(Notice answer) {
         Notice.One one = (Notice.One) answer;
         return new Front.Accepted(one.order(), one.changed());
     }
 
-    /** A cancel or an amendment. The leader may only name its order, which is then read from a replica. */
     CompletableFuture<Front.Accepted> change(String by, Call call, Timing timing) {
-        CompletableFuture<Front.Accepted> done = new CompletableFuture<>();
-        Futures.when(
-                calls.call(by, call, timing, Function.identity()),
-                answer -> withOrder(by, answer, done::complete, done),
-                done::completeExceptionally);
+        return change(by, call, timing, 0);
+    }
+
+    /** A call about one order. The leader may only name the order, which is then read from a replica. */
+    CompletableFuture<Front.Accepted> change(String by, Call call, Timing timing, long waitedNs) {
+        CompletableFuture<Notice> asked = calls.call(by, call, timing, waitedNs, Function.identity());
+        CompletableFuture<Front.Accepted> done = asked.newIncompleteFuture();
+        Futures.when(asked, answer -> withOrder(by, answer, done::complete, done), done::completeExceptionally);
         return done;
     }
 

@@ -48,7 +48,7 @@ final class ShardDispatch {
     }
 
     CompletableFuture<Front.Accepted> one(int shard, String by, Call call, Timing timing) {
-        return on(shard, by, client -> client.calls.call(by, call, timing, ShardClient::accepted));
+        return on(shard, by, client -> client.change(by, call, timing));
     }
 
     <T extends Notice> CompletableFuture<T> call(int shard, String by, Call call, Class<T> answer) {

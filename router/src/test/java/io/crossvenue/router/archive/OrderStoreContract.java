@@ -50,6 +50,25 @@ abstract class OrderStoreContract {
     }
 
     @Test
+    void thoseWhoReadALongOrderShareOneCopyUntilItIsCorrected() {
+        Amendment[] many = LongStream.rangeClosed(1, 5_000)
+                .mapToObj(n -> new Amendment("amendment-" + n, Sizes.of(n), 4_000))
+                .toArray(Amendment[]::new);
+        Order first = order(1, version(1), new OrderKey("T0", "C0", "first"), Side.BUY, 1, many);
+        Order second = order(2, version(2), new OrderKey("T0", "C0", "second"), Side.BUY, 1, many);
+        store.append(packed(List.of(first, second)));
+
+        Order held = store.byNumber(1);
+        assertThat(first.equals(held) && second.equals(store.byNumber(2))).isTrue();
+        assertThat(List.of(store.byNumber(1), store.byKey(first.key())))
+                .extracting(System::identityHashCode)
+                .containsOnly(System.identityHashCode(held));
+
+        store.append(packed(List.of(Finished.corrected(held, version(3)))));
+        assertThat(store.byNumber(1).version()).isEqualTo(version(3));
+    }
+
+    @Test
     void skippingByTimeMissesNoTradeWhateverTheClocksDid() {
         SplittableRandom random = new SplittableRandom(1);
         List<Order> orders = LongStream.rangeClosed(1, 200)

@@ -280,38 +280,34 @@ public final class OrderHandler {
 
     private void amend(Caller caller, Call.Amend call) {
         Amendment amendment = call.amendment();
-        find(
-                caller,
-                call.owner(),
-                call.order(),
-                found -> check(caller, found.keyOf(amendment), (earlier, checked) -> {
-                    if (earlier != null
-                            && earlier.number() == found.number()
-                            && earlier.amendments().contains(amendment)) {
-                        answer(caller, earlier, false);
-                        return;
-                    }
-                    Order order = ahead().orders().byNumber(found.number());
-                    if (earlier != null || order == null) {
-                        throw earlier != null
-                                ? new Refusal(RefusalCode.ID_IN_USE, "amendId is already in use")
-                                : new Refusal(RefusalCode.ORDER_ENDED, "the order has ended");
-                    }
-                    requireMayChange(caller, order);
-                    amendment.applyTo(order.terms()).checked(); // Which limits are valid depends on the side.
-                    LastWord lastWord = context.lastWord(caller);
-                    raiseEpoch(caller);
-                    keepingRefusal(caller, order, amendment, () -> {
-                        lastWord.checkName(ahead().cancels().ruledOut(), order.keyOf(amendment));
-                        lastWord.checkAmendment(order);
-                        requireLogKeepsUp();
-                        OrderBudget.of(context).checkAmendment(ahead().orders(), order);
-                        answer(
-                                caller,
-                                order,
-                                term.leader.amend(order, amendment, checked, caller.by(), lastWord.date()));
-                    });
-                }));
+        find(caller, call.owner(), call.order(), found -> {
+            long number = found.number(); // A long order must not be kept while the check waits for the archive.
+            check(caller, found.keyOf(amendment), (earlier, checked) -> {
+                if (earlier != null
+                        && earlier.number() == number
+                        && earlier.amendments().contains(amendment)) {
+                    answer(caller, earlier, false);
+                    return;
+                }
+                Order order = ahead().orders().byNumber(number);
+                if (earlier != null || order == null) {
+                    throw earlier != null
+                            ? new Refusal(RefusalCode.ID_IN_USE, "amendId is already in use")
+                            : new Refusal(RefusalCode.ORDER_ENDED, "the order has ended");
+                }
+                requireMayChange(caller, order);
+                amendment.applyTo(order.terms()).checked(); // Which limits are valid depends on the side.
+                LastWord lastWord = context.lastWord(caller);
+                raiseEpoch(caller);
+                keepingRefusal(caller, order, amendment, () -> {
+                    lastWord.checkName(ahead().cancels().ruledOut(), order.keyOf(amendment));
+                    lastWord.checkAmendment(order);
+                    requireLogKeepsUp();
+                    OrderBudget.of(context).checkAmendment(ahead().orders(), order);
+                    answer(caller, order, term.leader.amend(order, amendment, checked, caller.by(), lastWord.date()));
+                });
+            });
+        });
     }
 
     private void keepingRefusal(Caller caller, Order order, Amendment amendment, Runnable amend) {
@@ -435,14 +431,16 @@ public final class OrderHandler {
         });
     }
 
-    /** An order grows with each amendment, and encoding it each time would take most of the leader's thread. */
+    /**
+     * Encoding a long order for each change or repeat would take most of the leader's thread. A new order is sent whole, since
+     * the front's throttle counts on that.
+     */
     private Notice notice(Caller caller, Order order, boolean changed) {
-        Call call = caller.envelope().call();
+        boolean isNew = changed && caller.envelope().call() instanceof Call.Submit;
         int parts = order.children().size()
                 + order.fills().size()
                 + order.amendments().size();
-        if (parts > options.partsMax()
-                && (call instanceof Call.Amend || call instanceof Call.Cancel || call instanceof Call.CancelOrBar)) {
+        if (parts > options.partsMax() && !isNew) {
             host.count(RouterEvent.LARGE_ORDER_NAMED);
             return new Notice.OneAt(caller.id(), order.id(), order.version(), changed);
         }
