@@ -10,4 +10,4 @@
 
 **Cost.** A replica in doubt sends each peer ten small messages a second. If it won an election before any answer came, the orders would still wait.
 
-**Test.** `PullOutlivesItsRouterTest.norDoesItsPauseOrRestartIfTheLeaderDiesAsItReturns`.
+**Test.** `PullOutlivesItsRouterTest.norDoesItsPauseOrRestartIfTheLeaderDiesAsItReturns`. The tester's script then paused no order in 5 rounds, of which the resumed follower won 2.
