@@ -81,7 +81,7 @@ All 38 cases that were deleted from `known-bugs/` held in their old form, in one
 | Check | Verdict |
 |---|---|
 | `LimitToTakeTest.aTighterOneGetsNothing` | It was deleted with its known issue, and nothing was fixed. [The reworded promise stays](bugs/u7-larger-order-fills-less.md). |
-| `StreamGapTest.alsoIfTheLostOrderHadNoChild` | It wanted a gap for a plain cursor, and now asserts that there is none. FIX sessions, which the known issue named, get one. But [the manual](../docs/compliance.md) promises one to any cursor that is older than a loss. |
+| `StreamGapTest.alsoIfTheLostOrderHadNoChild` | It wanted a gap for a plain cursor, and now asserts that there is none. FIX sessions, which the known issue named, get one. But [the manual](../docs/compliance.md) promises one to any cursor that is older than a loss. The strict form is back as [a marked test](bugs/plain-cursor-and-an-unseen-loss.md). |
 | `OrderQueueTest.aNewLeaderKeepsNoStandingQueue` | Its limit rose from 4 s to 10 s, and the old form fails. It contradicted a marked test, so one had to yield. |
 | `OlderOrdersFirstTest`: too few children | The small order's cap rose from 2 to 500. Under the old cap it no longer goes for the offer. |
 | The load's traders | They move and repeat less, as three marked tests demanded. That is a kinder workload for every fault run and flood, so earlier runs do not compare. |
@@ -112,8 +112,8 @@ A model-run reader who wrote none of the changes read the changed lines of the t
 
 | Check | Verdict |
 |---|---|
-| `RandomRepairsTest`: a copy after freed names | **Weaker.** Books had to be exact on 12 seeds. On 100, any may now differ in all but sizes and cash, if the alert speaks of earlier costs. It does not check that the alert names the right contract. |
-| Its marked twin, and `DeskRepairTest`'s marked test of a lost undo | **Weaker.** Both were deleted. `CutOffCopyTest` covers the usual way there, but [a second restore](bugs/w13-repair-and-freed-names.md) can still lose those costs. |
+| `RandomRepairsTest`: a copy after freed names | **Weaker.** Books had to be exact on 12 seeds. On 100, any may now differ in all but sizes and cash, if the alert speaks of earlier costs. It does not check that the alert names the right contract. The exact form on 12 seeds has since been put back, and passes. |
+| Its marked twin, and `DeskRepairTest`'s marked test of a lost undo | **Weaker.** Both were deleted. `CutOffCopyTest` covers the usual way there, but [a second restore](bugs/w13-repair-and-freed-names.md) can still lose those costs. Both are back, and still marked. |
 | `KalshiFaultsTest.soDoesOneThatTheFeedMissed` | **Narrower.** It lost its mark when its fault became a frozen feed. The close that is lost on a live feed has since been put back, and fixed. |
 | `EndCheck` | **A new excuse,** for a trader on a router that is shut out. It is narrow: only in the simulator, and only once the order is in an archive. |
 | `KalshiVenueTest` | **Weaker.** After one failure, a lost child need no longer be its order's first. `KalshiFaultsTest.anOrderThatMeetsATriggeringSendsAnotherChild` has since shown how: a child that is made while its group is being replaced is never sent. The failed run's own reason was not kept. The test now also requires that no other child reached the venue. |

@@ -20,7 +20,7 @@
  * proves nothing is {@code Unclear}.
  *
  * <p>The router also treats a report as {@code Unclear} if it has an impossible size or price, or a fee of over $1,000
- * a contract. A size that is no multiple of the venue's {@code sizeStep} is impossible. If that report answered a query
+ * a contract. A size that is no multiple of {@code sizeStepHundredths} is impossible. If that report answered a query
  * or was an entry in a list, the venue is quarantined. The router drops a fill's date unless it is from 1970 to 9999.
  *
  * <h2>The feed</h2>
