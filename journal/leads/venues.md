@@ -28,7 +28,8 @@
 | `would-take` rejects take an order off a venue | Read. True, for 1 to 3.5 s after three in a row. No fault: that is what bounds its children while a feed is stale. |
 | `workForMs: 0` is routed again after a reject for cash over carried size | Read. Kept. [Both other choices were tried](../bugs/carried-size-needs-cash.md): one sold at 0.75 beside a bid of 0.85, and the other filled nothing. The order still waits for no size. |
 | `payForSpeed` paid for the slower venue for 10 s after one slow trip | Ran. [Fixed](../bugs/one-slow-trip-is-paid-for.md). |
-| Retiring the router that pulled; the timer of `CancelsByHand`; a recurring throw | Not tried. |
+| The timer of `CancelsByHand` | Read. Already fixed: the doubt is now logged. |
+| Retiring the router that pulled; a recurring throw | Not tried. |
 | Reductions that starve children | Ran. Behind 60 reductions at 40 messages a second, a new child waited 1.5 s, until all had left. Kept: like cancels, they lower the desk's risk and go first. An endless run of them was not tried. |
 | The campaign draws no restore or reconnection with old children at Kalshi | Open. A draft struck in 93 of 166 seeds with such a venue, and its own checks never failed. That was too few to add it just before a release. `KalshiOldChildrenTest` scripts both cases. Two of those seeds failed during trading: 3073 broke a limit with a fill of 0.01, and 1382 filled after an expiry, behind two hung disks. We did not trace 1382, which passed on a later commit. |
 | Unpaced small children; turns at sessions through a failover | Not tried. |
