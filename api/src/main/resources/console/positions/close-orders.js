@@ -38,7 +38,7 @@ export async function sendCloses(contract, sides, { sizeMax, trader, onRepeat })
       if (!next?.left || next.stopped) break;
       const most = next.left - (other?.left ?? 0) + (other?.stopped ? 0 : Math.max(turn, next.sizeMin));
       if (!most) break;
-      const size = Math.min(next.left - most < next.sizeMin ? next.left : most, sizeMax);
+      const size = Math.min(next.left, most, sizeMax);
       const enterBy = new Date(routers.now() + ENTER_WITHIN_MS).toISOString();
       const order = { clientOrderId: newId(), contract, side: next.side, size, limit: next.limit, timeInForce: "ioc", reduceOnly: true, enterBy };
       const saved = await deliver("POST", trader ? path`/v1/admin/traders/${trader}/orders` : "/v1/orders", order, { onRepeat });

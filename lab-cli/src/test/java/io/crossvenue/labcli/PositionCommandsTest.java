@@ -79,6 +79,21 @@ class PositionCommandsTest {
     }
 
     @Test
+    void aHedgeGoesPastFlatByNoMoreThanItsVenuesLeastSize() throws Exception {
+        CLUSTER.control("alder", "PUT", "/listings/C11", Map.of("minSize", 30));
+        CLUSTER.setBook("alder", "C11", "0.49 5000", "");
+        CLUSTER.setBook("birch", "C11", "", "0.53 1");
+        terminal.await("book C11 --json", "\"minSize\":30");
+        terminal.await("book C11", "alder 0.49");
+        terminal.await("book C11", "birch 0.53");
+        terminal.ok("admin trader small");
+        terminal.ok("admin adjust small C11 alder 58 0.25 --id small-long");
+        terminal.ok("admin adjust small C11 birch -58 0.25 --id small-short");
+
+        assertThat(terminal.refused("close C11 --trader small")).contains(" 28 on alder", "-57 on birch");
+    }
+
+    @Test
     void aCloseWithNoPriceGoesAsFarAsTheLimitOnDistanceAllows() throws Exception {
         CLUSTER.setBook("alder", "C3", "0.40 500", "0.50 500");
         terminal.await("book C3", "alder 0.50");

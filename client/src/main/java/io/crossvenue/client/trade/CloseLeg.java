@@ -83,7 +83,7 @@ final class CloseLeg {
 
     /** Sends one order. If a position limit refuses it, the next is half as large. */
     void trade(long most) throws IOException, InterruptedException {
-        long size = Math.min(left - most < sizeMin ? left : most, sizeMax);
+        long size = Math.min(most, sizeMax);
         JsonNode saved;
         try {
             saved = price == null ? submitAtMarket(size) : orders.submit(buys, size, price);
