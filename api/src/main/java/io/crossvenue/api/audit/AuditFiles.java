@@ -122,7 +122,10 @@ public final class AuditFiles implements AuditTrail, AutoCloseable {
         thread.execute(compressor::shutdown);
         thread.shutdown();
         try {
-            thread.awaitTermination(2, TimeUnit.SECONDS);
+            if (!thread.awaitTermination(1, TimeUnit.SECONDS)) {
+                backlog.shortenLongEntries();
+                thread.awaitTermination(4, TimeUnit.SECONDS);
+            }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }

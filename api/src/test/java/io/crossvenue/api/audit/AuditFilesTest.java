@@ -2,7 +2,9 @@ package io.crossvenue.api.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossvenue.api.json.JsonOut;
 import io.crossvenue.config.Keys;
+import java.util.function.UnaryOperator;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Limits;
@@ -158,6 +160,32 @@ class AuditFilesTest {
 
         assertThat(Files.readAllLines(file("1970-01-02")).subList(0, 132))
                 .anyMatch(line -> line.contains(AuditEntry.RESCUE_KEY));
+    }
+
+    @Test
+    void aStopThatRunsOutOfTimeShortensWhatStillWaits() throws Exception {
+        CompletableFuture<Boolean> resumed;
+        try (AuditFiles trail = open(ROOMY)) {
+            resumed = stall(trail);
+            trail.add(entry(KEY, 0, "").with(60_000, new AuditEntry.Details() {
+                @Override
+                public void write(JsonOut out, UnaryOperator<String> scrub) {
+                    out.text("terms", "costly");
+                }
+
+                @Override
+                public AuditEntry shorten(AuditEntry whole) {
+                    return entry(KEY, 0, "shortened");
+                }
+            }));
+            trail.add(entry(KEY, 100, "an order"));
+        }
+        resumed.complete(true);
+        await("1970-01-02", "\"stop\"");
+
+        assertThat(Files.readString(file("1970-01-02")))
+                .contains("shortened", "an order")
+                .doesNotContain("costly");
     }
 
     private static CompletableFuture<Boolean> stall(AuditFiles trail) {
