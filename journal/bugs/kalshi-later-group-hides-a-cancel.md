@@ -8,8 +8,10 @@
 
 **Fix.** A session asks for the lag while it logs on, and no query or list of fills is read before it is known. It notes when it triggers a group, which explains no cancel from over 250 ms earlier.
 
+**A second tester** showed that a triggering which Kalshi had refused, and the deletion of a group that the cancel had just emptied, still passed for the cause. Only a triggering that Kalshi has confirmed now counts.
+
 **Cost.** One more read at each logon. If the clock of Kalshi's engine trails its stream's by over 250 ms, a group's own cancels pass for a person's, which ends their orders.
 
 **What is left.** Kalshi gives no time for a group that an earlier session triggered, so that still explains any cancel in it. To distrust such a group would end up to 20 orders after an ordinary failover. A fix would log each triggering first, which we have not tried. `KalshiFaultsTest.norDoesItForTheNextLeader` is marked.
 
-**Test.** `KalshiFaultsTest.aNewSessionTakesNoChildForLostBeforeItKnowsHowFarReadsTrail` and `aGroupThatIsTriggeredLaterDoesNotExplainACancelByHand`.
+**Test.** `KalshiFaultsTest.aNewSessionTakesNoChildForLostBeforeItKnowsHowFarReadsTrail` and `aGroupThatIsTriggeredLaterDoesNotExplainACancelByHand`, and `norDoesTheDeletionOfItsEmptyGroup`.

@@ -226,6 +226,22 @@ class KalshiFaultsTest {
         assertThat(routers.order("resting").stop()).isEqualTo(Stop.OPERATOR);
     }
 
+    /** The last child of an old group leaves it empty, so it can be deleted while the cause of that cancel is looked up. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 200, 400, 600, 800})
+    void norDoesTheDeletionOfItsEmptyGroup(int afterMillis) {
+        routers.restartVenueWith(Map.of("protocol", "kalshi", "latencyMs", Map.of("median", 60, "p99", 60)));
+        routers.runFor(10_000);
+        routers.rest("resting");
+        routers.play(new VenueEvent.Cut(1.0));
+        routers.runFor(80_000 + afterMillis);
+
+        routers.play(new VenueEvent.CancelByHand(null));
+        routers.runFor(5_000);
+
+        assertThat(routers.order("resting").stop()).isEqualTo(Stop.OPERATOR);
+    }
+
     private void cancelByHandBeforeATriggering() {
         routers.runFor(10_000);
         routers.rest("resting");

@@ -194,10 +194,12 @@ final class OrderGroups {
         }
     }
 
-    /** Whether the triggering of its group may be what ended the order. */
+    /** Whether the triggering of its group may be what ended the order. A mere request may have failed, and only empty groups are deleted. */
     boolean mayHaveCancelled(KalshiOrder order) {
         Trigger trigger = triggered.get(order.group());
-        return trigger != null && (order.updatedMicros() == 0 || order.updatedMicros() >= trigger.notBeforeMicros);
+        return trigger != null
+                && trigger.confirmed
+                && (order.updatedMicros() == 0 || order.updatedMicros() >= trigger.notBeforeMicros);
     }
 
     /** Whether the venue has confirmed that the child can no longer enter. */
