@@ -17,8 +17,9 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(180)
 class PositionCommandsTest {
+    /** A deadline would have cedar reject a child that a slow machine sends late. */
     @RegisterExtension
-    static final TestCluster CLUSTER = new TestCluster("cluster.shards=2");
+    static final TestCluster CLUSTER = new TestCluster("cluster.shards=2", "venues.cedar.finality=ordered");
 
     private final Terminal terminal = new Terminal(CLUSTER);
 
