@@ -137,3 +137,32 @@ A model-run developer wrote these verdicts, and nobody else has checked them. On
 | `EndCheck`'s excuse | The old form took the time of hearing for the time of ending. The excuse starts only once an archive holds the ended order. Its trader does hear late, and no check now bounds that. |
 | `FrozenRouterTest` | The old form ran QuickFIX/J against two bare sockets, so no router could make it pass. **Still weaker:** nothing shows that a lease survives the manual's loop. |
 | The load's traders | **Still kinder, with no strict form.** The old ones broke [the manual's rules](../docs/api.md#repeating-under-load) on connections and repeats, but a router should bear such clients. Showing whether it does needs real processes on many cores. |
+
+## Just before the release
+
+A model-run reader who wrote none of the changes read the changed lines of the tests and the lab from 651c1d07 to 66a1d2be. The audit and the outside check's code did not change. Nothing was run.
+
+| Check | Verdict |
+|---|---|
+| The campaign's `CoarserStep` | **Weaker.** After six seeds broke a limit, its seeds got a fee that is never rounded, and it leaves Kalshi's listings alone. So no draw makes a listing whole under a rounded fee. No router could keep that limit, but [the promise](../docs/promises.md#what-is-assumed) gained its assumption only now. The edit's time is also drawn anew, so those seeds no longer replay their failures. |
+| The campaign's shortage of feeds | **Kinder, and right.** The manual requires a feed for each router. The shortage still lasts through trading and the wait for quiet, and ends only before positions are read. Those seeds get 10 s more to hear results, even if no leader lacked a feed. |
+| `StreamGapTest` | As strict. The deleted assertion demanded the bug, and its opposite is now marked. |
+| `KalshiVenueTest` | Stricter than before, and **still weaker** than its first form. Its new check also passes if the venue's record shows none of those orders. |
+| `ShardDownTest` | As strict. It waits for a live stream first, and no assertion changed. |
+| `KalshiBalanceTest`, `soDoesOneThatTheFeedMissed`, `RandomRepairsTest`, `DeskRepairTest`, `KeyScrubberTest`, `AuditTrailTest` | Stricter. |
+| `OlderOrdersFirstTest` | Stricter than the cap of 500. It does not check what the order does under the first cap of 2. |
+| Kalshi's simulated venue | It gains two calls, and loses no fault. It never schedules a fee, so only `KalshiFeedTest` covers that. |
+| `ReconcileTest`, the stubs and all others | As strict. They follow new fields and signatures. |
+
+`PositionCommandsTest`'s `--no-wait`, above, lost nothing: `close` ignores that option for opposite parts.
+
+The second look's verdicts on `FaultRecord.mayHoldUp` and `OrderQueueTest` are sound as argued, though their code was not read again. By its own account, `EndCheck`, `FrozenRouterTest` and the load's traders remain weaker.
+
+The same reader judged the new arguments that a bug has no fix.
+
+| Argument | Verdict |
+|---|---|
+| [A Kalshi pause that left no trace](limits-with-no-fix.md) | It holds if Kalshi keeps no trace, which rests on its documentation. The marked test stages a cancel by hand, which must end its order, so no fix could make that test pass. |
+| [New orders after a pull](possible-pulls.md#what-is-left) | It holds, as long as two routers of three must trade with no operator. |
+| A puller that returns on an old disk | It holds for a copy from just before the outage, with no lasting witness. Older copies could be caught, as the page admits, so that part is an open bug. |
+| A new peer address | It shows that the peers cannot tell, so the pause is the safe choice. It does not rule out a folder's own proof that it is no copy, so it stays an open bug. |
