@@ -140,7 +140,7 @@ A model-run developer wrote these verdicts, and nobody else has checked them. On
 
 ## Just before the release
 
-A model-run reader who wrote none of the changes read the changed lines of the tests and the lab from 651c1d07 to 66a1d2be. The audit and the outside check's code did not change. Nothing was run.
+A model-run reader who wrote none of the changes read the changed lines of the tests and the lab from 651c1d07 to 1662fbe0. The audit and the outside check's code did not change. Nothing was run.
 
 | Check | Verdict |
 |---|---|
@@ -149,6 +149,7 @@ A model-run reader who wrote none of the changes read the changed lines of the t
 | `StreamGapTest` | As strict. The deleted assertion demanded the bug, and its opposite is now marked. |
 | `KalshiVenueTest` | Stricter than before, and **still weaker** than its first form. Its new check also passes if the venue's record shows none of those orders. |
 | `ShardDownTest` | As strict. It waits for a live stream first, and no assertion changed. |
+| `PositionCommandsTest`: a venue's cash | As strict about cash, since a reject for want of it still fails the test. **Narrower,** since cedar no longer has a deadline. That followed one failure, with a rejected child whose reason was not kept, so a missed deadline is only the likely cause. |
 | `KalshiBalanceTest`, `soDoesOneThatTheFeedMissed`, `RandomRepairsTest`, `DeskRepairTest`, `KeyScrubberTest`, `AuditTrailTest` | Stricter. |
 | `OlderOrdersFirstTest` | Stricter than the cap of 500. It does not check what the order does under the first cap of 2. |
 | Kalshi's simulated venue | It gains two calls, and loses no fault. It never schedules a fee, so only `KalshiFeedTest` covers that. |
