@@ -63,3 +63,12 @@ Eleven are true today, and 13 are still weaker for a recorded reason.
 | 21 | The cap on fills | Gone. |
 | 22 | The README's "never overfills" | Mended. It links to the assumptions. |
 | 23 | Orders end despite a minority of crashes | Still there at Kalshi, which [has no read that proves an order absent](../docs/kalshi.md#what-to-expect). Even a `shut-out` child needs an operator. |
+
+## Narrowed by the last fixes
+
+| Promise | Why |
+|---|---|
+| A limit holds only if no fill is finer than its listing's `sizeStep` | The OpenAPI file already defined the step so. A fill of 0.01 with a fee rounded to a cent costs a dollar a contract, so a router that trusted no step could never trade there. Nobody else has checked this argument. |
+| A stream is told of a gap only for a loss that the cluster has noticed | An open bug, with a marked test in `StreamGapTest`. |
+| A Kalshi series' fee counts on time only with 15 s of notice and a connected feed | An open bug. |
+| FIX sessions may take half of the heap | What they note of open orders had no bound at all. |

@@ -15,7 +15,7 @@
 | Every FIX port shuts at once when a shard is lost | [Already fixed](../bugs/t14-lost-shard-shuts-every-port.md). Ran `SessionTest`. |
 | Merged cancel-alls bar an order that none selects | Already fixed for up to 250 different selections among 500 cancels. Ran `StandingCancelsTest`. Past that, an order from before them is refused. |
 | `CancelAllHandler`'s lines are bounded only for each trader | [Already fixed](../bugs/bounds-only-for-each-trader.md). Read. |
-| A session that logs on while a shard is down forgets no order | Open (`OpeningReportsTest`). Past 20,000 orders it forgets only those that had ended a minute before they were streamed, so new ones are kept until the shard returns. |
+| A session that logs on while a shard is down forgets no order | Fixed, and `OpeningReportsTest` shows it. |
 | Python's first renewal raises `Refused` after a 504 | Already fixed: a renewal that some shards saved is enough, and any other 504 leaves doubt. Ran `test_failing_routers.py`. |
 | Python loses its lease behind three silent routers | Already fixed by asking all at once. Ran the same. |
 | A live engine loses its lease on a router that stalls | [Already fixed](../bugs/t8-stalls-cost-an-engine-its-lease.md). Ran `BotSessionTest`. |

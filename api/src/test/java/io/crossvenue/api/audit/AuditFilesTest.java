@@ -181,7 +181,7 @@ class AuditFilesTest {
             trail.add(entry(KEY, 100, "an order"));
         }
         resumed.complete(true);
-        await("1970-01-02", "\"stop\"");
+        awaitTheRunsEnd();
 
         assertThat(Files.readString(file("1970-01-02")))
                 .contains("shortened", "an order")
@@ -322,6 +322,10 @@ class AuditFilesTest {
     /** On a slow disk, closing returns before the run has left its mark. */
     private void runToItsEnd() throws Exception {
         open(ROOMY).close();
+        awaitTheRunsEnd();
+    }
+
+    private void awaitTheRunsEnd() throws Exception {
         while (Files.size(home.resolve("audit.run")) == 0) {
             Thread.sleep(10);
         }
