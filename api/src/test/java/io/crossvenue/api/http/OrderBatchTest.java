@@ -53,11 +53,15 @@ class OrderBatchTest {
         var answer = CompletableFuture.supplyAsync(() -> server.call("POST", "/v1/batch", ScriptedFront.ALICE, batch));
         bothSent.await();
 
-        System.gc();
-        boolean released = answered.get().refersTo(null);
-        slowest.completeExceptionally(new Refusal(Refusal.Kind.UNAVAILABLE, "as scripted"));
+        // A front answers only on its loop, and so after the batch has been started.
+        var released = new CompletableFuture<Boolean>();
+        server.loop().execute(() -> {
+            System.gc();
+            released.complete(answered.get().refersTo(null));
+            slowest.completeExceptionally(new Refusal(Refusal.Kind.UNAVAILABLE, "as scripted"));
+        });
 
-        assertThat(released).isTrue();
+        assertThat(released.get()).isTrue();
         JsonNode outcomes = TestServer.JSON.readTree(answer.get().body());
         assertThat(outcomes.at("/submit/0/order/fillsBefore").asInt()).isEqualTo(100);
         assertThat(outcomes.at("/submit/1/status").asInt()).isEqualTo(503);
