@@ -52,19 +52,18 @@ final class RouterFile {
             int count,
             VenueAdapter adapter,
             String... venues) {
+        return forgetful(id, archive, shards, count, freeVenues(finality, adapter, venues));
+    }
+
+    static List<RouterSettings.VenueEndpoint> freeVenues(Finality finality, VenueAdapter adapter, String... names) {
         FeeSchedule free = new FeeSchedule(FeeRates.FREE, FeeRates.FREE, 1, Rounding.UP);
-        return forgetful(
-                id,
-                archive,
-                shards,
-                count,
-                Stream.of(venues)
-                        .map(name -> new RouterSettings.VenueEndpoint(
-                                new VenueTerms(name, finality, 100, 100_000, 0, free),
-                                adapter,
-                                new VenueAddress(name, new Address(name, 1), new Address(name, 2), Map.of()),
-                                null))
-                        .toList());
+        return Stream.of(names)
+                .map(name -> new RouterSettings.VenueEndpoint(
+                        new VenueTerms(name, finality, 100, 100_000, 0, free),
+                        adapter,
+                        new VenueAddress(name, new Address(name, 1), new Address(name, 2), Map.of()),
+                        null))
+                .toList();
     }
 
     static RouterSettings forgetful(

@@ -154,7 +154,8 @@ final class Routers {
         return onKalshi(seed, Map.of("protocol", "kalshi"));
     }
 
-    static Routers onKalshi(long seed, Map<String, ?> settings) {
+    /** Any other venues speak FIX, and are not started. */
+    static Routers onKalshi(long seed, Map<String, ?> settings, String... others) {
         VenueSettings kalshi = new ObjectMapper().convertValue(settings, VenueSettings.class);
         VenueConfig config = PlainVenues.configOf("alder", 1, kalshi);
         VenueEntry entry = PublishedTerms.of(config, Path.of("/key.pem"));
@@ -165,11 +166,15 @@ final class Routers {
                         ArchiveOptions.DEFAULT,
                         1,
                         3,
-                        List.of(new RouterSettings.VenueEndpoint(
-                                entry.terms("alder"),
-                                new KalshiAdapter(SigningKey.ofPem(DeskKey.privatePem(config))),
-                                new VenueAddress("alder", config.fix(), config.feed(), entry.settings()),
-                                null))),
+                        Stream.concat(
+                                        Stream.of(new RouterSettings.VenueEndpoint(
+                                                entry.terms("alder"),
+                                                new KalshiAdapter(SigningKey.ofPem(DeskKey.privatePem(config))),
+                                                new VenueAddress(
+                                                        "alder", config.fix(), config.feed(), entry.settings()),
+                                                null)),
+                                        RouterFile.freeVenues(Finality.ORDERED, new FixAdapter(), others).stream())
+                                .toList()),
                 host -> folder -> new OrderStore(new DiskTables(host.disk(), folder)));
         routers.venueHost = routers.world.machine("alder").start();
         routers.venue = new Venue(routers.venueHost, config);
