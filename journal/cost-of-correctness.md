@@ -42,7 +42,7 @@ Times are in ms. During each group of runs the machine's cores waited 2 to 14 s 
 At the peak, the ten seconds that hold the burst have a p99 of 229 to 248, against 0.3.0's 53 to 66. The other windows have 104 to 153, against 50 to 58.
 In `sick-venue`, each of the first four windows has a p99 of 2,660 to 4,806, against 51 to 74.
 
-In `outage`, an `ioc` order that was refused counts as lasting until the run's end. "Normal" is as in [Performance](../docs/performance.md#against-040), with each order in the second in which it was due.
+In `outage`, an `ioc` order that was refused counts as lasting until the run's end. "Normal" is as in [the figures of 0.5.0](figures-of-0.5.0.md#every-run), with each order in the second in which it was due.
 No refusal had another reason than these two. Why 997413 had so many 503s was not traced.
 
 | Seed | Code | Normal after, s | Refused | Of those: `expireAt` in the past; a 503 about the key | Outcome unknown |
@@ -134,7 +134,7 @@ Times are in ms. During each group of runs the machine's cores waited 3 to 16 s 
 At the peak, the ten seconds that hold the burst have a p99 of 194 to 234, against 0.3.0's 56. The other windows have 112 to 142, against 51 to 59.
 In `sick-venue`, each of the first four windows has a p99 of 1,815 to 5,307, against 47 to 78. That was not traced here, but the simulator gave 3,707 when [price came first](price-first.md).
 
-In `outage`, an `ioc` order that was refused counts as lasting until the run's end. "Normal" is as in [Performance](../docs/performance.md#against-040). Only each run's two commonest reasons for refusal were kept.
+In `outage`, an `ioc` order that was refused counts as lasting until the run's end. "Normal" is as in [the figures of 0.5.0](figures-of-0.5.0.md#every-run). Only each run's two commonest reasons for refusal were kept.
 
 | Seed | Code | Normal after, s | Refused | Of those: `expireAt` in the past; a 503 about the key | Outcome unknown |
 |---|---|--:|--:|--:|--:|

@@ -1,6 +1,6 @@
 # Figures of 0.5.0
 
-These are the timed runs behind [Performance](../docs/performance.md), newest first. [Method](#method) gives the command and the machine.
+These are the timed runs of 0.5.0, newest first. [Performance](../docs/performance.md) has the current figures. [Method](#method) gives the command and the machine.
 
 ## The final code
 
@@ -33,6 +33,19 @@ The machine waited for its host for 36, 6 and 1,317 s in 0.4.0's turns, and for 
 |  | `5929def2` | 670102 | 25.3 | 138 | 535 | 11.6 | 0 | 0.944 | 2.515 | 1.67 | 800 | Clean |
 
 Each `big-night` had one election, for its kill. **The second `order-path` of `5929def2` had one with no fault,** which was not traced.
+
+## The highest rate
+
+`order-path` has instant venues, so it times the router alone. With three shards, and everything on 12 cores, it was offered each rate for 10 s. It ran in the first two pairs, and neither version refused an order.
+
+| Both runs | 0.4.0 | `5929def2` |
+|---|--:|--:|
+| p99 at 6,000 orders a second | 19, 20 | 38, 162 |
+| p99 at 9,000 | 20, 49 | 58, 76 |
+| p99 at 12,000 | 40, 84 | 317, 159 |
+| Routers' CPU for each order, µs | 732, 781 | 758, 800 |
+
+**0.5.0 is worse than 0.4.0.** It **misses** the targets of twice 0.4.0's rate and of 270 µs.
 
 ## `4c5f2aad`
 
@@ -126,6 +139,25 @@ Times are in ms. A refused order counts as lasting until the run's end, and refu
 | `outage`: normal after, s | 14; 9 | 14; 13 |
 | `outage`: submits whose outcome the trader never learned | 239; 41 | 75; 95 |
 | `order-path`: p99 at 6,000, 9,000 and 12,000 a second | 42, 130, 8,931; 22, 54, 108 | 80, 398, 11,361; 56, 197, 9,115 |
+
+Normal means that 95% of `ioc` orders end within 150 ms, in every later second.
+
+## Simulated and storage figures
+
+Time buys fills, if size comes back. This is one seed of the simulated peak, at `674533ba`:
+
+```
+./crossvenue sim scenarios/desk-peak.yaml --seed 9101 --set orders.workForMs=N \
+  --set cluster.routers=1 --set market.updatesPerSec=20000 --set warmupSec=5 --set durationSec=35
+```
+
+| `workForMs` | 0 | Not given | 300 | 3,000 |
+|---|--:|--:|--:|--:|
+| p99 to done, ms | 42 | 95 | 302 | 832 |
+| Size filled | 80% | 91% | 92% | 99% |
+| Cents saved a contract | 2.18 | 2.40 | 2.38 | 2.48 |
+
+In one run of `OrderStoreBenchmark` on older code, recorded in `c3966a14`, 3 million orders took 750 MB of disk, and opened in 1.7 s after a kill. A lookup took about 50 µs, with a p99 of 130 µs, from the page cache.
 
 ## What is not explained
 

@@ -18,7 +18,7 @@
 
 | Target | State | Designs measured |
 |---|---|---|
-| `order-path` at twice 0.4.0's rate, with a p99 under 20 or 50 ms | Missed. [Its p99 is 38 and 162 ms at 6,000 a second](../docs/performance.md#the-highest-rate), against 19 and 20. | The cycles and the compiler's options |
+| `order-path` at twice 0.4.0's rate, with a p99 under 20 or 50 ms | Missed. [Its p99 is 38 and 162 ms at 6,000 a second](figures-of-0.5.0.md#the-highest-rate), against 19 and 20. | The cycles and the compiler's options |
 | One shard at 10,000 a second | Missed. Overloaded, it took 5,200 to 6,000. | The second threads |
 | 270 µs of the routers' CPU for each order | Missed. It is 758 and 800 at 6,000 to 12,000 a second, **and 0.4.0 took 732 and 781.** | The cycles, the paths for a submit, and the ways of applying |
 | `desk-peak` on 0.65 of the cores | Missed, at 1.01 | [Three ways to share entries and syncs](cycle.md#fewer-entries-and-syncs-at-the-peak) |
