@@ -193,6 +193,7 @@ final class FixLine implements TraderLine, FixConnection.Listener {
             case '8' -> report(message);
             case '9' -> cancelRejected(message, unanswered.remove(message.text(Tag.CL_ORD_ID)));
             case 'j' -> rejected(message, unanswered.remove(message.text(Tag.BUSINESS_REJECT_REF_ID)));
+            case 'B' -> {} // A News rejects nothing, and the reports that follow it are still wanted.
             default -> connection.logout("the router rejected a message: " + message.text(Tag.TEXT));
         }
     }

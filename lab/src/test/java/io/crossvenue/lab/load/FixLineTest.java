@@ -65,6 +65,16 @@ class FixLineTest implements TraderLine.Listener {
         assertThat(down).isTrue();
     }
 
+    @Test
+    void aNewsEndsNoSession() {
+        routerLoop.execute(() -> session.begin('B').text(Tag.TEXT, "gap").send());
+        world.runFor(Duration.ofSeconds(20));
+        report('0', '0');
+
+        assertThat(down).isFalse();
+        assertThat(statuses).containsExactly(Status.WORKING);
+    }
+
     private void report(char execType, char ordStatus) {
         routerLoop.execute(() -> session.begin('8')
                 .text(Tag.ORDER_ID, "K1")
