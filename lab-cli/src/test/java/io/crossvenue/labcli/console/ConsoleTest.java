@@ -107,7 +107,11 @@ class ConsoleTest extends ConsoleFixture {
         CLUSTER.kill(first);
         Browser.eventually(() ->
                 assertThat(browser.texts("#connection.good")).singleElement().isNotEqualTo("Live on router " + first));
-        assertThat(browser.run("return opened")).asString().contains("cursor=").doesNotContain(CLUSTER.key(3));
+        // The page can name its next router before its stream has noticed the kill.
+        Browser.eventually(() -> assertThat(browser.run("return opened"))
+                .asString()
+                .contains("cursor=")
+                .doesNotContain(CLUSTER.key(3)));
 
         CLUSTER.kill(second);
         browser.sees("#stale-banner", "no leader", "stale since");
