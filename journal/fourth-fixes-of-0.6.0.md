@@ -24,7 +24,7 @@ These shared 32 cores, at a load average of 100 to 200.
 |---|---|---|
 | Seeds 84000001 to 84002000 | `a0798add` | 1,992 passed. Five showed [a wrong draw](simulator-draws.md), and one a shortage of feeds that the simulator made. One showed [a close's cash](bugs/cash-of-a-close-not-counted.md), and one [a late child](bugs/kalshi-child-leaves-after-its-expiry.md). |
 | Seeds from 85000001 | `bb3df26c` | Stopped after 2,310 of 10,000, of which 2,308 passed. |
-| The staged cases | `1662fbe0` | CASES |
+| The staged cases | `1662fbe0` | 290 of 295 passed. Three of W11 [fail by design](changed-checks-of-0.6.0.md). Z4's flood was never refused, so it could not be staged. T9's lease on throttled routers lapsed 4.64 s late and failed. Run again, it passed at 4.49 s, and its control at 0.06 s. |
 | Folders of 0.1.0 to 0.5.0, upgraded plainly and killed at six moments | `1662fbe0` | All ten opened whole, with 206 orders each. 0.5.0's command line and Python client traded. |
 | [The outside check](outside-check-of-0.6.0.md) | `1662fbe0` | At 20 and 30% of the peak. It found a bug in the load, and one restart 1.1 s too slow. |
 | `./crossvenue demo` from a fresh clone | `6fd8ee92` | Every promise held. |
