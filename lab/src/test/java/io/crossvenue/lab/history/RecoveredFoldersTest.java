@@ -1,0 +1,196 @@
+package io.crossvenue.lab.history;
+
+import static io.crossvenue.lab.history.ReleasedFolders.filesIn;
+import static io.crossvenue.lab.history.Routers.key;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossvenue.core.desk.Adjustment;
+import io.crossvenue.core.desk.Desk;
+import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.Finality;
+import io.crossvenue.core.desk.Kill;
+import io.crossvenue.core.order.Hold;
+import io.crossvenue.router.ArchiveOptions;
+import io.crossvenue.router.RouterSettings;
+import io.crossvenue.router.archive.OrderStore;
+import io.crossvenue.router.front.Front;
+import io.crossvenue.venue.config.VenueEvent;
+import io.crossvenue.venuefix.FixAdapter;
+import io.crossvenue.virtual.DiskTables;
+import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Opens the clusters in {@code recovered-folders}, whose shard 0 was restored from a backup, and which then lost their majority
+ * twice. Those of 0.6.0 hold a repair of the desk and a possible pull: one in snapshots, and one in the log alone. A failure means
+ * that an upgrade would not read a desk's data: fix the code, not the folder. {@code -Dfolder=VERSION} adds a release's pair.
+ */
+class RecoveredFoldersTest {
+    private static final Path RELEASES = Path.of("src/test/resources/recovered-folders");
+    private static final Path DATA = Path.of("/data");
+    private static final int SHARDS = 4;
+    private static final int NO_SNAPSHOTS = 1_000_000;
+
+    /** In each file: the desk, orders and positions, as the release that wrote it showed them. */
+    private static final String SHOWN = "shown.txt";
+
+    @Test
+    void theRecoveredClusterOfEachReleaseHasTheSameDeskOrdersAndPositions() throws IOException {
+        String adding = System.getProperty("folder");
+        if (adding != null) {
+            write(routers(1, 20), RELEASES.resolve(adding + "-snapshot.zip"));
+            write(routers(1, NO_SNAPSHOTS), RELEASES.resolve(adding + "-log.zip"));
+        }
+        assertThat(filesIn(RELEASES)).isNotEmpty();
+        for (Path zip : filesIn(RELEASES)) {
+            try (FileSystem from = FileSystems.newFileSystem(zip)) {
+                Routers routers = routers(2, NO_SNAPSHOTS);
+                for (Routers.Node node : routers.nodes) {
+                    unpack(from.getPath("r" + node.id), node).restoreAndStart();
+                }
+                routers.awaitReady();
+
+                assertThat(shown(routers)).as(zip.toString()).isEqualTo(Files.readString(from.getPath(SHOWN)));
+            }
+        }
+    }
+
+    private static Routers routers(long seed, int snapshotEntries) {
+        Routers routers = new Routers(
+                seed,
+                id -> settings(id, snapshotEntries),
+                host -> folder -> new OrderStore(new DiskTables(host.disk(), folder)));
+        routers.startVenue();
+        return routers;
+    }
+
+    private static RouterSettings settings(int id, int snapshotEntries) {
+        RouterSettings usual = RouterFile.forgetful(
+                id, Finality.ORDERED, ArchiveOptions.DEFAULT, SHARDS, 3, new FixAdapter(), "alder");
+        return new RouterSettings(
+                usual.membership(),
+                DATA,
+                usual.witnessDir(),
+                null,
+                usual.replication().withSnapshotEntries(snapshotEntries),
+                usual.venues(),
+                usual.firstDesk(),
+                usual.keepInMemoryMillis(),
+                usual.archive(),
+                usual.answers(),
+                usual.batching());
+    }
+
+    private static void write(Routers routers, Path zip) throws IOException {
+        routers.nodes.forEach(Routers.Node::startAsCreated);
+        routers.awaitReady();
+        routers.trade("bought", 10);
+        loseRevisions(routers);
+
+        routers.rest("outlasted");
+        loseMajority(routers);
+        routers.cancel("outlasted");
+        routers.nodes.get(2).start();
+        routers.awaitReady();
+
+        routers.play(new VenueEvent.Cut(2.0));
+        routers.ask(front -> front.submit(key("held"), Routers.RESTING));
+        routers.runFor(200);
+        loseMajority(routers);
+        for (int n = 0; n < 30; n++) { // Enough entries for a snapshot of each shard to cover the rest.
+            change(routers, new DeskChange.AddKey("ann", "filler-" + n));
+            change(routers, new DeskChange.RevokeKey("ann", "filler-" + n));
+        }
+        routers.runFor(1_000);
+        assertThat(routers.order("held").hold()).isEqualTo(Hold.POSSIBLE_PULL);
+        pack(routers, zip);
+    }
+
+    private static void loseRevisions(Routers routers) {
+        change(routers, new DeskChange.AddKey("ann", "stolen"));
+        routers.runFor(1_000);
+        List<FolderBackup> backups = routers.nodes.stream()
+                .map(node -> FolderBackup.of(node, DATA.resolve("shard-0")))
+                .toList();
+        change(routers, new DeskChange.RevokeKey("ann", "stolen"));
+        change(routers, new DeskChange.SetKill(new Kill(Kill.Scope.CONTRACT, Routers.onAnotherShard(SHARDS)), true));
+        Adjustment opening = new Adjustment("opening", "ann", "C0", "alder", 70_00, 4_000, 0, "", "ops", 0);
+        change(routers, new DeskChange.Adjust(List.of(opening)));
+        routers.runFor(100);
+        routers.nodes.forEach(node -> node.machine.powerOff());
+        backups.forEach(FolderBackup::restoreAndStart);
+        routers.awaitReady();
+        routers.runFor(10_000);
+    }
+
+    /** Router 2 is the last to stop, and stays away. */
+    private static void loseMajority(Routers routers) {
+        List<Routers.Node> majority = routers.nodes.subList(0, 2);
+        majority.forEach(node -> node.host.kill());
+        routers.runFor(5_000);
+        routers.nodes.get(2).host.kill();
+        majority.forEach(Routers.Node::start);
+        routers.runFor(10_000);
+    }
+
+    private static void change(Routers routers, DeskChange change) {
+        routers.ask(front -> front.change("ops", change));
+    }
+
+    private static String shown(Routers routers) {
+        StringBuilder text = new StringBuilder();
+        Desk desk = routers.ask(Front::confirmDesk);
+        desk.history().forEach(each -> text.append("revision %d by %s%n".formatted(each.number(), each.by())));
+        desk.kills().forEach(kill -> text.append("killed %s%n".formatted(kill.name())));
+        text.append("hash %x, stolen key revoked: %s%n".formatted(desk.version().hash(), desk.revoked("stolen")));
+        routers.allPages((front, from) -> front.orders("ann", false, from, 100)).stream()
+                .map(order -> "%s %s: filled %d, %s%n"
+                        .formatted(
+                                order.id(),
+                                order.key().clientOrderId(),
+                                order.filled(),
+                                order.isFinal() ? order.status() : "open"))
+                .sorted()
+                .forEach(text::append);
+        routers.ask(front -> front.positions("ann", "", "", 100))
+                .rows()
+                .forEach(row ->
+                        text.append("holds %d %s, cash %d%n".formatted(row.size(), row.name(), row.cashMicros())));
+        return text.toString();
+    }
+
+    private static void pack(Routers routers, Path zip) throws IOException {
+        String shown = shown(routers);
+        Files.createDirectories(zip.getParent());
+        Files.deleteIfExists(zip);
+        try (FileSystem into = FileSystems.newFileSystem(zip, Map.of("create", true))) {
+            Files.writeString(into.getPath(SHOWN), shown);
+            for (Routers.Node node : routers.nodes) {
+                node.machine.powerOff();
+                node.host = node.machine.start();
+                for (Map.Entry<Path, byte[]> file :
+                        FolderBackup.of(node, DATA).files().entrySet()) {
+                    Path packed = into.getPath(
+                            "r" + node.id, DATA.relativize(file.getKey()).toString());
+                    Files.createDirectories(packed.getParent());
+                    Files.write(packed, file.getValue());
+                }
+            }
+        }
+    }
+
+    private static FolderBackup unpack(Path packed, Routers.Node node) throws IOException {
+        Map<Path, byte[]> files = new TreeMap<>();
+        for (Path file : filesIn(packed)) {
+            files.put(DATA.resolve(packed.relativize(file).toString()), Files.readAllBytes(file));
+        }
+        return new FolderBackup(node, DATA, files);
+    }
+}
