@@ -8,9 +8,10 @@ public enum LedgerRules {
     UP_TO_0_3,
     FROM_0_4,
     FROM_0_5,
-    FROM_0_6;
+    FROM_0_6,
+    FROM_0_7;
 
-    public static final LedgerRules CURRENT = FROM_0_6;
+    public static final LedgerRules CURRENT = FROM_0_7;
 
     public boolean atLeast(LedgerRules other) {
         return compareTo(other) >= 0;

@@ -29,11 +29,11 @@ final class DataFolder implements AutoCloseable {
     private static final String IDENTITY = "identity";
     private static final String PLACEMENT = "placement";
     private static final String HEADING = "crossvenue data folder, version ";
-    private static final int VERSION = 6;
+    private static final int VERSION = 7;
     private static final int FIRST_CHECKED_VERSION = 4;
     private static final Pattern REPLACEMENT =
             Pattern.compile("replaced router ([0-9]{1,2}): seat ([0-9]{1,18}) at (.+)\n");
-    private static final Pattern CONTENTS = Pattern.compile(HEADING + "(?<version>[1-6])\ncluster (?<cluster>"
+    private static final Pattern CONTENTS = Pattern.compile(HEADING + "(?<version>[1-7])\ncluster (?<cluster>"
             + Identity.PATTERN + ")\n(?<place>.*)\nseat (?<seat>[0-9]{1,18})\n(?:peers (?<peers>.+)\n)?(?:"
             + REPLACEMENT + ")*(?<check>check [0-9a-f]{8}\n)?");
 

@@ -7,11 +7,11 @@ import java.util.List;
 
 /**
  * The version of a store's rows. Each row of format 1 is also a row of format 2, of a kind that holds one order. Format 3
- * adds counters of hundredths, and format 4 adds fields to the rows. So an
+ * adds counters of hundredths, and formats 4 and 5 add fields to the rows. So an
  * upgrade is one small write, however large the store, and the old rows go as their orders age.
  */
 final class StoreFormat {
-    static final int VERSION = 4;
+    static final int VERSION = 5;
 
     private StoreFormat() {}
 
