@@ -83,3 +83,44 @@ def test_no_repeat_waits_past_its_deadline_or_for_one_that_was_given_up() -> Non
         assert await budget.spend(time.monotonic() + 60)
 
     asyncio.run(crowd())
+
+
+@pytest.mark.parametrize(
+    ("method", "script", "outcome"),
+    [
+        ("DELETE", "break, 503 no-leader", "OutcomeUnknown"),
+        ("DELETE", "break, 401 bad-key", "OutcomeUnknown"),
+        ("PUT", "break, 429 too-many", "OutcomeUnknown"),
+        ("PATCH", "break, 409 id-in-use", "OutcomeUnknown"),
+        ("DELETE", "503 held-up", "OutcomeUnknown"),
+        ("DELETE", "break, 202 ok", "saved"),
+        ("DELETE", "503 no-leader", "Refused"),
+        ("PATCH", "503 held-up", "Refused"),
+        ("GET", "break, 503 no-leader", "Refused"),
+    ],
+)
+def test_a_change_that_may_have_taken_effect_is_not_called_refused(method: str, script: str, outcome: str) -> None:
+    """A `break` closes the connection in place of an answer. The last answer is given from then on."""
+    answers = script.split(", ")
+
+    async def answer(request: web.BaseRequest) -> web.Response:
+        step = answers.pop(0) if len(answers) > 1 else answers[0]
+        if step == "break":
+            assert request.transport
+            request.transport.close()
+            return web.Response()
+        status, code = step.split()
+        return web.json_response({"code": code}, status=int(status))
+
+    async def call() -> str:
+        async with RawTestServer(answer) as server:
+            routers = Routers([str(server.make_url(""))], "key", None)
+            try:
+                await Repeater(routers).send(Request(method, "/v1/orders", decided=routers.decide()), 0.5)
+                return "saved"
+            except CrossvenueError as error:
+                return type(error).__name__
+            finally:
+                await routers.close()
+
+    assert asyncio.run(call()) == outcome

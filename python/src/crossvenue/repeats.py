@@ -8,7 +8,7 @@ from .errors import OutcomeUnknown, Refused
 from .models import Json
 from .routers import Request, Routers
 
-# These speak for every attempt of a call, and any other refusal only for its own.
+# These speak for every attempt of a POST, and any other refusal only for its own.
 FINAL_CODES = ("never-entered", "dismissed", "expired", "id-in-use")
 
 
@@ -66,9 +66,11 @@ class Repeater:
                 break
             if answer.body.get("lost"):
                 raise OutcomeUnknown(*problem)
-            if answer.code in FINAL_CODES:
+            if answer.code in FINAL_CODES and request.method == "POST":
                 raise Refused(*problem)
             in_doubt |= answer.leaves_doubt and request.method != "GET"
+            # A cancel-all that was held up has ended the orders that surely came before it.
+            in_doubt |= answer.code == "held-up" and (request.method, request.path) == ("DELETE", "/v1/orders")
             judged = 400 <= answer.status < 500
             failure = (OutcomeUnknown if in_doubt else Refused)(*problem)
             if not judged:

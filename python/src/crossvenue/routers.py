@@ -8,6 +8,7 @@ from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, field
 from datetime import UTC, datetime, timedelta
 from decimal import Decimal
+from types import SimpleNamespace
 
 import aiohttp
 
@@ -33,11 +34,11 @@ class Request:
 
 @dataclass(frozen=True)
 class Answer:
-    """`status` is 0 if there was none. `sent` is false only if the request cannot have left this machine."""
+    """`status` is 0 if there was none. `copies` is how often the request may have left this machine."""
 
     status: int
     body: Json
-    sent: bool = True
+    copies: int = 1
 
     @property
     def ok(self) -> bool:
@@ -53,8 +54,21 @@ class Answer:
 
     @property
     def leaves_doubt(self) -> bool:
-        """A 503 with no code is from a proxy, which may have passed the request on."""
-        return self.sent and not (400 <= self.status < 500 or (self.status == 503 and "code" in self.body))
+        """A refusal speaks only of the last copy. A 503 with no code is from a proxy, which may have passed it on."""
+        refused = 400 <= self.status < 500 or (self.status == 503 and "code" in self.body)
+        return self.copies > (1 if refused else 0)
+
+
+@dataclass
+class _Copies:
+    """aiohttp sends a PUT or a DELETE again by itself if its connection breaks, and shows that only to a trace."""
+
+    count: int = 0
+
+
+async def _count_copy(session: aiohttp.ClientSession, context: SimpleNamespace, headers: object) -> None:
+    if copies := context.trace_request_ctx:
+        copies.count += 1
 
 
 def parse(text: str | bytes) -> Json:
@@ -83,10 +97,13 @@ def _encode(value: object) -> object:
 class Routers:
     def __init__(self, urls: Sequence[str], key: str, ca: str | None) -> None:
         tls = ssl.create_default_context(cafile=ca)
+        trace = aiohttp.TraceConfig()
+        trace.on_request_headers_sent.append(_count_copy)
 
         def session() -> aiohttp.ClientSession:
             connector = aiohttp.TCPConnector(ssl=tls, limit=0)
-            return aiohttp.ClientSession(connector=connector, headers={"Authorization": f"Bearer {key}"})
+            headers = {"Authorization": f"Bearer {key}"}
+            return aiohttp.ClientSession(connector=connector, headers=headers, trace_configs=[trace])
 
         self.urls = [url.strip().rstrip("/") for url in urls]
         self.current = self.urls[0]
@@ -181,6 +198,7 @@ class Routers:
         data = None if request.body is None else json.dumps(request.body, default=_encode)
         session = self._urgent if request.urgent else self._usual
         timeout = aiohttp.ClientTimeout(total=seconds)
+        copies = _Copies()
         try:
             async with session.request(
                 request.method,
@@ -190,12 +208,11 @@ class Routers:
                 headers=headers,
                 timeout=timeout,
                 allow_redirects=False,
+                trace_request_ctx=copies,
             ) as response:
-                return Answer(response.status, parse(await response.read()))
+                return Answer(response.status, parse(await response.read()), copies.count)
         except (aiohttp.ClientError, TimeoutError, ValueError) as error:
-            # aiohttp repeats a PUT or a DELETE by itself, so there a failed connection may have been the second.
-            unsent = isinstance(error, aiohttp.ClientConnectorError) and request.method in ("POST", "PATCH")
-            return Answer(0, {"detail": f"no answer ({str(error) or 'timed out'})"}, sent=not unsent)
+            return Answer(0, {"detail": f"no answer ({str(error) or 'timed out'})"}, copies.count)
 
     async def open_socket(self, url: str, path: str, query: Mapping[str, str]) -> aiohttp.ClientWebSocketResponse:
         async with asyncio.timeout(ANSWER_SECONDS):

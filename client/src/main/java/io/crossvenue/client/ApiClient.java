@@ -324,6 +324,10 @@ public final class ApiClient {
                 inDoubt |= change
                         && status >= 500
                         && (status != 503 || problem(answer).isMissingNode());
+                // A cancel-all that was held up has ended the orders that surely came before it.
+                inDoubt |= request.method().equals("DELETE")
+                        && request.path().startsWith("/v1/orders")
+                        && problem(answer).path("code").asText().equals("held-up");
                 attempts.answered(current, trouble);
             }
             if (partly != null && attempts.allTried()) {

@@ -155,6 +155,14 @@ class CommandOutcomeTest {
     }
 
     @Test
+    void aCancelAllThatWasHeldUpIsNotCalledRefused() throws IOException {
+        routers.add(saying(503, "{\"code\":\"held-up\",\"detail\":\"it has ended some\"}"))
+                .add(saying(429));
+
+        assertThat(routers.run("cancel --all").err()).contains(DOUBT);
+    }
+
+    @Test
     void anAmendmentInDoubtCanBeRepeatedWithItsId() throws IOException {
         CommandRun run = routers.add(saying(504)).add(saying(429)).run("amend A --size 1");
         String id = heard.get(0).body().path("amendId").asText();
