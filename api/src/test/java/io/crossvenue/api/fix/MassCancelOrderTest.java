@@ -69,6 +69,27 @@ class MassCancelOrderTest {
         assertThat(engine.heard(35, 531)).contains("35=r 531=0");
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 30, 60, 400})
+    void aHeldCancelSparesWhatCameOver150MsAfterItMayHaveBeenSentHoweverVagueItsDate(int spanMillis) {
+        other.send("D", "11=order|" + BUY_100);
+        long decidedMicros = bench.cluster.all().get(0).decidedAtMicros();
+        pause();
+
+        cancelAllDated(decidedMicros - 151_000, spanMillis);
+        assertThat(open()).containsExactly("order");
+
+        cancelAllDated(decidedMicros - 140_000, spanMillis);
+        assertThat(open()).isEmpty();
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored")
+    private void cancelAllDated(long earliestMicros, int spanMillis) {
+        bench.cluster.cancelAll(
+                OrderSelection.allOf("alice"),
+                Timing.arrived(earliestMicros, earliestMicros + spanMillis * 1_000L, earliestMicros, 1));
+    }
+
     @Test
     void aCancelFromAClockThatWasSetBackEndsItsEnginesOrdersAndIsNotConfirmedFalsely() {
         bench.logOn("alice").send("D", "11=old|" + BUY_100);

@@ -17,7 +17,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Which orders a cancel-all ends. If its date or theirs is vague, those are only the ones that surely came before it.
+ * Which orders a cancel-all ends: those dated before the earliest time at which it may have been sent, give or take the clocks' error.
  *
  * @param leavesDoubt it spares an open order that may have come before it too, so it must not be confirmed
  */
@@ -38,7 +38,7 @@ public record CancelReach(CancelCommand.CancelAll command, boolean leavesDoubt) 
         long errorMicros = bars.mayHaveForgotten(trader, date, nowMicros) ? 0 : LastWord.TOLERANCE_MICROS;
         MassCancel cancel = new MassCancel(
                 call.orders(),
-                sureMicros(date) + errorMicros,
+                sentMicros(date) + errorMicros,
                 nowMicros,
                 call.behind(),
                 epoch == null ? null : new SessionLogon(epoch.session().senderCompId(), epoch.logon()),
@@ -51,7 +51,7 @@ public record CancelReach(CancelCommand.CancelAll command, boolean leavesDoubt) 
         CancelAllBars.Bar attempt = bars.firstAttemptOf(bar);
         ChangeDate first = attempt.date();
         boolean takenOver = epoch != null && ledger.epochs().isTakenOver(epoch);
-        MassCancel saved = cancel.datedAs(attempt, sureMicros(first) + errorMicros);
+        MassCancel saved = cancel.datedAs(attempt, sentMicros(first) + errorMicros);
         boolean leavesDoubt = anyUnstopped(
                 ledger,
                 trader,
@@ -70,7 +70,7 @@ public record CancelReach(CancelCommand.CancelAll command, boolean leavesDoubt) 
             // A replay's date is too late by as much as its engine's clock has been set back.
             return date.earliestMicros() - CancelAllBars.KEPT_MICROS;
         }
-        return sureMicros(date) < date.latestMicros()
+        return date.latestMicros() - sentMicros(date) > EXACT_MICROS
                 ? date.earliestMicros() - LastWord.TOLERANCE_MICROS
                 : saved.sparesAfterMicros();
     }
@@ -86,10 +86,8 @@ public record CancelReach(CancelCommand.CancelAll command, boolean leavesDoubt) 
     }
 
     /** A client that says when it decided is believed. */
-    private static long sureMicros(ChangeDate date) {
-        return date.source() < 0
-                ? date.latestMicros()
-                : Math.min(date.latestMicros(), date.earliestMicros() + EXACT_MICROS);
+    private static long sentMicros(ChangeDate date) {
+        return date.source() < 0 ? date.latestMicros() : date.earliestMicros();
     }
 
     private static boolean anyUnstopped(Ledger ledger, String trader, long sinceMicros, Predicate<Order> inDoubt) {
