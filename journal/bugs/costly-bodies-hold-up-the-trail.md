@@ -10,6 +10,6 @@
 
 **Cost.** A stop beside a hung disk takes 3 s longer.
 
-**Still open.** The lines are still late while the router runs, so a crash can lose more than the last second's. There is no test of that.
+**Since then** [the search has been bounded](m9-late-audit-lines.md), and the shortening at a stop has been deleted with its test.
 
 **Test.** `AuditFilesTest.aStopThatRunsOutOfTimeShortensWhatStillWaits` failed without the fix.

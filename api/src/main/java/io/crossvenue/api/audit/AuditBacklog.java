@@ -21,7 +21,6 @@ final class AuditBacklog {
     private static final int WHOLE_SHARE = 8;
 
     private static final int ENTRY_BYTES = 256;
-    private static final int LONG_BYTES = 2 << 10;
     private static final int BATCH_BYTES = 32 << 10;
 
     private final Map<String, Queue<AuditEntry>> waiting = new LinkedHashMap<>();
@@ -69,19 +68,6 @@ final class AuditBacklog {
     /** Some texts take far longer to search for keys than others of their size. A batch that takes a sender's last entry clears its earlier charges. */
     synchronized void charge(String sender, long ns) {
         spentNs.merge(sender, ns, Long::sum);
-    }
-
-    /** For a stop. A long entry can take seconds to search for keys, and would keep the short ones from being written. */
-    synchronized void shortenLongEntries() {
-        waiting.replaceAll((sender, own) -> {
-            Queue<AuditEntry> shorter = new ArrayDeque<>();
-            for (AuditEntry whole : own) {
-                AuditEntry entry = whole.bytes() > LONG_BYTES ? whole.details().shorten(whole) : whole;
-                count(sender, weight(entry) - weight(whole));
-                shorter.add(entry);
-            }
-            return shorter;
-        });
     }
 
     synchronized int size() {

@@ -41,14 +41,19 @@ public final class AuditFiles implements AuditTrail, AutoCloseable {
 
     private static final Logger LOG = LoggerFactory.getLogger(AuditFiles.class);
     private static final long WRITE_EVERY_MILLIS = 50;
-    private static final int WRITES_FOR_A_SYNC = 20;
+    private static final long SYNC_EVERY_NS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    /** Costly searches for keys end this long into a turn of writing, so that every line is on the disk within a second. */
+    private static final long COSTLY_SEARCHES_NS = TimeUnit.MILLISECONDS.toNanos(300);
+
     private static final long HUNG_NS = TimeUnit.SECONDS.toNanos(5);
     private static final String STOP_ENDING = "\"event\":\"stop\"}\n";
 
     private final AuditFolder folder;
     private final RunMark runMark;
     private final LongSupplier clockMicros;
-    private final KeyScrubber keys = new KeyScrubber();
+    private final LongSupplier nowNs;
+    private final KeyScrubber keys = new KeyScrubber(this::turnIsLate);
     private final AuditBacklog backlog = new AuditBacklog();
     private final Map<Object, AuditEntry> unfinished = new ConcurrentHashMap<>();
     private final AtomicInteger keyless = new AtomicInteger();
@@ -61,10 +66,11 @@ public final class AuditFiles implements AuditTrail, AutoCloseable {
     private @Nullable FileChannel file;
     private LocalDate day = LocalDate.EPOCH;
     private boolean started;
-    private boolean unsynced;
     private volatile boolean failing;
-    private volatile long progressedAtNs = System.nanoTime();
-    private long turns;
+    private volatile long progressedAtNs;
+    private long turnBeganNs;
+    private long syncedAtNs;
+    private long keylessSinceNs;
 
     private record Gap(long lines, long fromMicros, long toMicros) {
         static final Gap NONE = new Gap(0, Long.MAX_VALUE, 0);
@@ -77,14 +83,18 @@ public final class AuditFiles implements AuditTrail, AutoCloseable {
 
     /** @param runMark a file on the data's disk, for the {@link RunMark} */
     public AuditFiles(Path folder, Path runMark, LongSupplier clockMicros) {
-        this(folder, runMark, clockMicros, folder.toFile()::getUsableSpace);
+        this(folder, runMark, clockMicros, folder.toFile()::getUsableSpace, System::nanoTime);
     }
 
     @SuppressWarnings("FutureReturnValueIgnored")
-    AuditFiles(Path folder, Path runMark, LongSupplier clockMicros, LongSupplier freeBytes) {
+    AuditFiles(Path folder, Path runMark, LongSupplier clockMicros, LongSupplier freeBytes, LongSupplier nowNs) {
         this.runMark = new RunMark(runMark);
         this.folder = new AuditFolder(folder, freeBytes, compressor);
         this.clockMicros = clockMicros;
+        this.nowNs = nowNs;
+        syncedAtNs = nowNs.getAsLong();
+        keylessSinceNs = syncedAtNs;
+        progressedAtNs = syncedAtNs;
         thread.scheduleWithFixedDelay(() -> write(false), 0, WRITE_EVERY_MILLIS, TimeUnit.MILLISECONDS);
     }
 
@@ -111,7 +121,7 @@ public final class AuditFiles implements AuditTrail, AutoCloseable {
 
     /** Whether its last write failed, found no room, or has not returned for seconds. */
     public boolean failing() {
-        return failing || System.nanoTime() - progressedAtNs >= HUNG_NS;
+        return failing || nowNs.getAsLong() - progressedAtNs >= HUNG_NS;
     }
 
     @Override
@@ -122,10 +132,7 @@ public final class AuditFiles implements AuditTrail, AutoCloseable {
         thread.execute(compressor::shutdown);
         thread.shutdown();
         try {
-            if (!thread.awaitTermination(1, TimeUnit.SECONDS)) {
-                backlog.shortenLongEntries();
-                thread.awaitTermination(4, TimeUnit.SECONDS);
-            }
+            thread.awaitTermination(HUNG_NS, TimeUnit.NANOSECONDS);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }
@@ -148,28 +155,32 @@ public final class AuditFiles implements AuditTrail, AutoCloseable {
     }
 
     private void write(boolean last) {
-        boolean syncs = last || ++turns % WRITES_FOR_A_SYNC == 0;
-        if (syncs) {
+        turnBeganNs = nowNs.getAsLong();
+        if (turnBeganNs - keylessSinceNs >= TimeUnit.SECONDS.toNanos(1)) {
+            keylessSinceNs = turnBeganNs;
             keyless.set(0);
         }
         int left = backlog.size();
         do {
             List<AuditEntry> batch = backlog.nextBatch();
             left -= batch.size();
-            writeBatch(batch, syncs && left <= 0, last && left <= 0);
+            writeBatch(batch, last && left <= 0);
         } while (left > 0);
     }
 
-    private void writeBatch(List<AuditEntry> entries, boolean syncs, boolean last) {
+    private boolean turnIsLate() {
+        return nowNs.getAsLong() - turnBeganNs > COSTLY_SEARCHES_NS;
+    }
+
+    private void writeBatch(List<AuditEntry> entries, boolean last) {
         Gap dropped = gap.getAndSet(Gap.NONE);
         try {
             Buffer lines = lines(entries, dropped, last);
             if (lines.length() > 0) {
                 append(lines);
             }
-            if (syncs && unsynced && file != null) {
-                file.force(false);
-                unsynced = false;
+            if (last || nowNs.getAsLong() - syncedAtNs >= SYNC_EVERY_NS) {
+                sync();
             }
         } catch (IOException | RuntimeException e) {
             gap.accumulateAndGet(dropped, Gap::plus);
@@ -179,11 +190,19 @@ public final class AuditFiles implements AuditTrail, AutoCloseable {
             }
             failing = true;
         }
-        progressedAtNs = System.nanoTime();
-        // It is opened afresh each second, in case an operator has moved it away.
-        if (syncs || failing) {
+        progressedAtNs = nowNs.getAsLong();
+        if (failing) {
             closeFile();
         }
+    }
+
+    /** The next line opens the file afresh, in case an operator has moved it away. */
+    private void sync() throws IOException {
+        if (file != null) {
+            file.force(false);
+            closeFile();
+        }
+        syncedAtNs = nowNs.getAsLong();
     }
 
     private Buffer lines(List<AuditEntry> entries, Gap dropped, boolean last) throws IOException {
@@ -200,10 +219,10 @@ public final class AuditFiles implements AuditTrail, AutoCloseable {
             note(lines, "start", out -> {});
         }
         for (AuditEntry entry : entries) {
-            long startNs = System.nanoTime();
+            long startNs = nowNs.getAsLong();
             lines.appendBuffer(JsonOut.render(entry, (out, each) -> each.write(out, keys)))
                     .appendString("\n");
-            backlog.charge(entry.sender(), System.nanoTime() - startNs);
+            backlog.charge(entry.sender(), nowNs.getAsLong() - startNs);
         }
         if (dropped.lines > 0) {
             note(
@@ -234,7 +253,6 @@ public final class AuditFiles implements AuditTrail, AutoCloseable {
             open.write(rest);
         }
         started = true;
-        unsynced = true;
         failing = false;
     }
 

@@ -28,7 +28,7 @@ final class AuditFolder {
     private static final int FREE_FOR_EACH_BYTE = 3;
 
     private static final Logger LOG = LoggerFactory.getLogger(AuditFolder.class);
-    private static final int USES_FOR_A_MEASURE = 10;
+    private static final int USES_FOR_A_MEASURE = 50;
     private static final DateTimeFormatter PART_NAME = DateTimeFormatter.ofPattern("uuuu-MM-dd.HHmmssSSS'.jsonl'");
     private static final Pattern PART = Pattern.compile("[0-9-]{10}\\.[0-9]{9}\\.jsonl");
 

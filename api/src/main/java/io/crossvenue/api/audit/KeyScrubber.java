@@ -5,6 +5,7 @@ import io.crossvenue.core.desk.Desk;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 
 /**
@@ -22,7 +23,12 @@ final class KeyScrubber {
 
     private final Set<String> usedHashes = new HashSet<>();
     private final KeyPrints used = new KeyPrints();
-    private final KeyWords words = new KeyWords();
+    private final KeyWords words;
+
+    /** @param late whether the time for costly searches is up */
+    KeyScrubber(BooleanSupplier late) {
+        words = new KeyWords(late);
+    }
 
     /** Only a valid key is learnt, or anyone could have ordinary words hidden. */
     void noteUse(String key, Desk desk) {

@@ -11,11 +11,15 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.WeakHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
-/** Finds valid keys by their hashes alone. It hashes every part of every word that is as long as a key can be. */
+/**
+ * Finds valid keys by their hashes alone. It hashes every part of every word that is as long as a key can be. A text
+ * of many long words is searched only while there is time, and the words that are left are hidden.
+ */
 final class KeyWords {
     /** In JSON, a quote that begins or ends a string also ends a word. */
     private static final Pattern WORD_IN_JSON =
@@ -31,8 +35,15 @@ final class KeyWords {
 
     private static final Pattern JSON = Pattern.compile("\\s*(?:\\{|\\[\\s*[{\"])");
 
-    /** Enough to try every part of the largest body. Only a body that is full of escapes too needs more, and the rest of it is hidden. */
-    private static final int TRIES_MAX = 8_000_000;
+    /** A text gets these tries however late it is. They cover an order with the longest ids, and a full batch with UUIDs. */
+    private static final int SURE_TRIES = 4_000;
+
+    private static final int SURE_TRIES_FOR_A_CHARACTER = 5;
+
+    /** A word that needs more is hidden at once. No valid request has one that needs half as many. */
+    private static final int WORD_TRIES_MAX = 1_000_000;
+
+    private final BooleanSupplier late;
 
     /** How the hashes of valid keys begin. It spares nearly every try the spelling of its hash. */
     private final BitSet hashStarts = new BitSet();
@@ -51,6 +62,10 @@ final class KeyWords {
         }
     }
 
+    KeyWords(BooleanSupplier late) {
+        this.late = late;
+    }
+
     BitSet placesOfKeys(String text, Desk desk) {
         if (desksInHashStarts.add(desk)) {
             desk.traders().stream()
@@ -59,14 +74,15 @@ final class KeyWords {
                     .forEach(hash -> hashStarts.set(HexFormat.fromHexDigits(hash, 0, 4)));
         }
         BitSet keys = new BitSet();
-        long triesLeft = TRIES_MAX;
+        long sureTries = SURE_TRIES + (long) SURE_TRIES_FOR_A_CHARACTER * text.length();
         Matcher word = (JSON.matcher(text).lookingAt() ? WORD_IN_JSON : WORD).matcher(text);
         while (word.find()) {
-            List<Reading> readings = triesLeft < 0 ? List.of() : readings(word.group(), word.start());
-            triesLeft -= readings.stream().mapToLong(Reading::tries).sum();
-            if (triesLeft < 0) {
+            List<Reading> readings = readings(word.group(), word.start());
+            long tries = readings.stream().mapToLong(Reading::tries).sum();
+            if (tries > sureTries && (tries > WORD_TRIES_MAX || late.getAsBoolean())) {
                 keys.set(word.start(), word.end());
             } else {
+                sureTries -= tries;
                 readings.forEach(reading -> markKeys(reading, desk, keys));
             }
         }

@@ -2,7 +2,6 @@ package io.crossvenue.api.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crossvenue.api.json.JsonOut;
 import io.crossvenue.config.Keys;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
@@ -10,6 +9,7 @@ import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.desk.Revision;
 import io.crossvenue.core.desk.Role;
 import io.crossvenue.core.desk.Trader;
+import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -42,6 +41,7 @@ class AuditFilesTest {
     Path home;
 
     private final AtomicLong clock = new AtomicLong(DAY);
+    private final AtomicLong nowNs = new AtomicLong();
 
     @Test
     void eachDayHasAFileAndNoKeyIsInIt() throws Exception {
@@ -163,29 +163,43 @@ class AuditFilesTest {
     }
 
     @Test
-    void aStopThatRunsOutOfTimeShortensWhatStillWaits() throws Exception {
-        CompletableFuture<Boolean> resumed;
+    void aTurnThatRunsOutOfTimeSearchesNoMoreCostlyTextsAndWritesEveryLine() {
+        String costly = "x".repeat(2_000);
         try (AuditFiles trail = open(ROOMY)) {
-            resumed = stall(trail);
-            trail.add(entry(KEY, 0, "").with(60_000, new AuditEntry.Details() {
-                @Override
-                public void write(JsonOut out, UnaryOperator<String> scrub) {
-                    out.text("terms", "costly");
-                }
-
-                @Override
-                public AuditEntry shorten(AuditEntry whole) {
-                    return entry(KEY, 0, "shortened");
-                }
+            trail.add(entry(KEY, 0, "").with(0, (out, scrub) -> {
+                out.text("first", scrub.apply(costly));
+                nowNs.addAndGet(TimeUnit.MILLISECONDS.toNanos(400));
+                out.text("second", scrub.apply(costly)).text("id", scrub.apply("an-ordinary-long-word"));
             }));
             trail.add(entry(KEY, 100, "an order"));
         }
-        resumed.complete(true);
-        awaitTheRunsEnd();
 
-        assertThat(Files.readString(file("1970-01-02")))
-                .contains("shortened", "an order")
-                .doesNotContain("costly");
+        assertThat(file("1970-01-02"))
+                .content()
+                .contains("\"first\":\"" + costly, "\"second\":\"[a key]\"", "an-ordinary-long-word", "an order");
+    }
+
+    /** A sync also closes the file, so a line that follows one goes to a new file if the old has been moved. */
+    @Test
+    void itSyncsByTheClockEvenInTheMiddleOfALongTurn() {
+        File moved = home.resolve("moved").toFile();
+        try (AuditFiles trail = open(ROOMY)) {
+            CompletableFuture<Boolean> resumed = stall(trail);
+            trail.add(entry(KEY, 0, "").with(60_000, (out, scrub) -> {
+                nowNs.addAndGet(TimeUnit.MILLISECONDS.toNanos(250));
+                out.text("terms", "slow");
+            }));
+            trail.add(entry(KEY, 0, "")
+                    .with(
+                            60_000,
+                            (out, scrub) -> out.text(
+                                    "terms",
+                                    "next " + file("1970-01-02").toFile().renameTo(moved))));
+            resumed.complete(true);
+        }
+
+        assertThat(moved).content().contains("slow").doesNotContain("next");
+        assertThat(file("1970-01-02")).content().contains("next true");
     }
 
     private static CompletableFuture<Boolean> stall(AuditFiles trail) {
@@ -239,8 +253,8 @@ class AuditFilesTest {
     @Test
     void aDiskThatHangsCountsAsFailingUntilItAnswers() throws InterruptedException {
         CompletableFuture<Long> freeBytes = new CompletableFuture<>();
-        try (AuditFiles trail =
-                new AuditFiles(home.resolve("audit"), home.resolve("audit.run"), clock::get, freeBytes::join)) {
+        try (AuditFiles trail = new AuditFiles(
+                home.resolve("audit"), home.resolve("audit.run"), clock::get, freeBytes::join, System::nanoTime)) {
             while (!trail.failing()) {
                 Thread.sleep(10);
             }
@@ -338,7 +352,8 @@ class AuditFilesTest {
     }
 
     private AuditFiles open(long freeBytes) {
-        return new AuditFiles(home.resolve("audit"), home.resolve("audit.run"), clock::get, () -> freeBytes);
+        return new AuditFiles(
+                home.resolve("audit"), home.resolve("audit.run"), clock::get, () -> freeBytes, nowNs::get);
     }
 
     private AuditEntry entry(String key, int bytes, String terms) {

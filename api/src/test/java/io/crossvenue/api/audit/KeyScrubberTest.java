@@ -25,7 +25,8 @@ class KeyScrubberTest {
     private static final Desk DESK = Desk.of(new DeskChange.PutTraders(List.of(new Trader(
             "ann", Role.TRADER, Stream.of(SHORT, LONG).map(Keys::hash).toList(), Limits.UNSET))));
 
-    private final KeyScrubber keys = new KeyScrubber();
+    private boolean late;
+    private final KeyScrubber keys = new KeyScrubber(() -> late);
 
     @Test
     void itDoesNotKeepAKeyThatItHides() {
@@ -57,6 +58,21 @@ class KeyScrubberTest {
         assertThat(keys.scrub("{\"account\":\"" + "%41,".repeat(15_000) + "\",\"size\":5}", DESK))
                 .hasSizeLessThan(31_000)
                 .endsWith("[a key]\",\"size\":5}");
+    }
+
+    @Test
+    void aLateSearchKeepsOrdinaryRequestsWholeAndStillLetsNoKeyThrough() {
+        String id = "{\"clientOrderId\":\"0f8fad5b-d9cb-469f-a165-70867728950e\"},";
+        String batch = "{\"cancel\":[" + id.repeat(100) + "]}";
+        String order = "{\"clientOrderId\":\"%s\",\"account\":\"%<s\",\"leaseId\":\"%<s\"}".formatted("x".repeat(64));
+        late = true;
+
+        assertThat(keys.scrub(batch, DESK)).isEqualTo(batch);
+        assertThat(keys.scrub(order, DESK)).isEqualTo(order);
+        assertThat(keys.scrub(("a" + SHORT + "z ").repeat(2_000) + "x".repeat(5_000) + SHORT + " 5", DESK))
+                .startsWith("a[a key]z ")
+                .endsWith("z [a key] 5")
+                .doesNotContain(SHORT);
     }
 
     @Test
