@@ -106,6 +106,7 @@ final class ChildCancels {
         watch.cancelSentNs = time.nowNs();
         watch.signs.cancelSent(poller.timing.venueMicros(watch.cancelSentNs));
         watch.cancelDeferred = false;
+        poller.reservedCancels.release(watch);
         poller.health.sent();
         Objects.requireNonNull(poller.session()).cancel(watch.venueOrder);
         poller.awaitUnlessAsking(watch, poller.overdueNs());

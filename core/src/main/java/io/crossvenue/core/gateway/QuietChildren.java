@@ -12,17 +12,20 @@ import java.util.Map;
 public final class QuietChildren {
     final Map<String, ChildWatch> watches = new HashMap<>();
     final WatchList inOrder = new WatchList();
+    final ReservedCancels reservedCancels = new ReservedCancels();
 
     public void add(Order order, Child child, long nowNs) {
         ChildWatch watch = new ChildWatch(order, child, nowNs);
         watches.put(child.id(), watch);
         inOrder.add(watch);
+        reservedCancels.reserve(watch);
     }
 
     public void remove(String childId) {
         ChildWatch watch = watches.remove(childId);
         if (watch != null) {
             watch.unlink();
+            reservedCancels.release(watch);
         }
     }
 }

@@ -1,7 +1,6 @@
 package io.crossvenue.core.lead;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.Fees;
 import io.crossvenue.core.desk.DeskChange;
@@ -30,8 +29,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** What a leader or a venue could not cancel promptly at the expiry is withdrawn before it. */
 class EarlyWithdrawalsTest {
@@ -178,19 +175,86 @@ class EarlyWithdrawalsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a child may rest even if its venue's limit leaves no time to cancel it",
-            withExceptions = MultipleFailuresError.class)
     void everyCancelOfABurstOfShortQuotesLeavesByTheirExpiry() {
         shard = withLimit(50);
         shard.waitMillis(2_000);
         long soon = shard.time.wallMicros() + 600_000;
-        IntStream.range(0, 50)
-                .forEach(n -> shard.submit(new Terms(Side.BUY, Outcome.YES, 100_00, 3_000, TimeInForce.GTD, soon)));
+        quote(50, soon);
 
-        long late = uncancelledAt(soon);
+        assertThat(uncancelledAt(soon)).isZero();
+        assertThat(shard.a.orders).hasSizeGreaterThanOrEqualTo(12);
+    }
 
-        assertSoftly(promise -> promise.assertThat(late).isZero());
+    @Test
+    void noBurstOfQuotesOutrunsItsCancelsWhateverTheLimitAndTheirLife() {
+        List<String> late = new ArrayList<>();
+        for (int perSec : List.of(10, 50, 200)) {
+            for (int lifeMillis : List.of(200, 400, 900, 1_500, 3_000, 5_200, 8_000)) {
+                for (int count : List.of(perSec / 2, perSec, 2 * perSec, 8 * perSec)) {
+                    shard = withLimit(perSec);
+                    ordersAnswered = 0;
+                    cancelsAnswered = 0;
+                    shard.waitMillis(2_000);
+                    long end = shard.time.wallMicros() + lifeMillis * 1_000L;
+                    quote(count, end);
+                    long left = uncancelledAt(end);
+                    if (left > 0 || shard.a.orders.isEmpty()) {
+                        late.add("%d of %d, for %d ms at %d a second".formatted(left, count, lifeMillis, perSec));
+                    }
+                }
+            }
+        }
+        assertThat(late).isEmpty();
+    }
+
+    @Test
+    void aQuoteWithNoMessageForItsCancelRestsOnceAnotherHasLeftEvenUnderANewLeader() {
+        shard = withLimit(50);
+        shard.waitMillis(2_000);
+        long soon = shard.time.wallMicros() + SECOND;
+        List<Long> quotes = quote(30, soon);
+        List<Long> waiting =
+                quotes.stream().filter(number -> shard.order(number).free() > 0).toList();
+        assertThat(waiting).hasSizeBetween(5, 10);
+        uncancelledAt(shard.time.wallMicros() + 1);
+
+        shard.takeOver();
+        shard.a.logOn();
+        uncancelledAt(soon - 700_000);
+        assertThat(waiting).allMatch(number -> shard.order(number).children().isEmpty());
+
+        quotes.subList(0, 15).forEach(shard::cancel);
+        assertThat(uncancelledAt(soon)).isZero();
+        assertThat(waiting).anyMatch(number -> !shard.order(number).children().isEmpty());
+    }
+
+    @Test
+    void aQuoteWithNoMessageForItsCancelRestsOnAnotherVenue() {
+        shard = withLimit(50);
+        shard.b.logOn();
+        shard.b.shows(true, 9_000, 10);
+        shard.waitMillis(2_000);
+
+        List<Long> quotes = quote(30, shard.time.wallMicros() + 400_000);
+
+        assertThat(shard.a.orders).hasSize(12);
+        assertThat(quotes).allMatch(number -> shard.order(number).free() == 0);
+    }
+
+    @Test
+    void aLargeBookThatExpiresMuchLaterKeepsNoShortQuoteFromResting() {
+        rest(100, 3_000, expiry + 3_600 * SECOND);
+        shard.change(new DeskChange.PutVenues(List.of(new VenueTerms("A", Finality.ORDERED, 100, 50, 0, Fees.FREE))));
+        uncancelledAt(shard.time.wallMicros() + SECOND);
+
+        long quote = quote(1, shard.time.wallMicros() + 400_000).get(0);
+
+        assertThat(shard.order(quote).free()).isZero();
+    }
+
+    private List<Long> quote(int count, long expireAtMicros) {
+        Terms terms = new Terms(Side.BUY, Outcome.YES, 100_00, 3_000, TimeInForce.GTD, expireAtMicros);
+        return IntStream.range(0, count).mapToObj(n -> shard.submit(terms)).toList();
     }
 
     /** Runs until then, while A answers only what it is sent. Returns how many children have outlived their orders. */

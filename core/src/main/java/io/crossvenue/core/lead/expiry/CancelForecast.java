@@ -1,5 +1,6 @@
 package io.crossvenue.core.lead.expiry;
 
+import io.crossvenue.core.gateway.ReservedCancels;
 import io.crossvenue.core.lead.expiry.CancelQueue.Crowd;
 import io.crossvenue.core.lead.expiry.Expiries.Due;
 import java.util.LinkedHashMap;
@@ -11,15 +12,6 @@ final class CancelForecast {
     /** A child can fill for this long after its expiry, while it waits for the leader. */
     private static final long LEADER_GRACE_MICROS = 250_000;
 
-    /**
-     * At {@link #VENUE_SHARE} this is a quarter of a second's messages. That many can go by the expiry: those that
-     * children and queries must leave unspent, and those of the 100 ms by which the cancels start ahead.
-     */
-    private static final long VENUE_BURST_MICROS = 500_000;
-
-    /** Other orders need messages too. */
-    private static final double VENUE_SHARE = 0.5;
-
     final CancelQueue atLeader;
     final Map<String, CancelQueue> atVenues = new LinkedHashMap<>();
 
@@ -29,8 +21,10 @@ final class CancelForecast {
     /** Of that many cancels, counting on that share of each rate, if withdrawals began at {@code soonMicros}. */
     CancelForecast(int count, double leaderPerSec, Map<String, Double> venuesPerSec, double share, long soonMicros) {
         atLeader = new CancelQueue(share * leaderPerSec, LEADER_GRACE_MICROS, soonMicros);
-        venuesPerSec.forEach((venue, perSec) ->
-                atVenues.put(venue, new CancelQueue(share * VENUE_SHARE * perSec, VENUE_BURST_MICROS, soonMicros)));
+        venuesPerSec.forEach((venue, perSec) -> atVenues.put(
+                venue,
+                new CancelQueue(
+                        share * ReservedCancels.RATE_SHARE * perSec, ReservedCancels.BURST_MICROS, soonMicros)));
         horizonMicros = atVenues.values().stream()
                 .mapToLong(cancels -> cancels.horizonMicros(count))
                 .reduce(atLeader.horizonMicros(count), Math::max);

@@ -2,6 +2,7 @@ package io.crossvenue.core.lead.expiry;
 
 import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.VenueTerms;
+import io.crossvenue.core.gateway.ReservedCancels;
 import io.crossvenue.core.lead.expiry.CancelQueue.Crowd;
 import io.crossvenue.core.lead.expiry.Expiries.Due;
 import io.crossvenue.core.lead.jobs.Decisions;
@@ -32,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * and rest again if room returns. The hold in the ledger is all that a successor needs.
  */
 final class EarlyWithdrawals {
-    private static final long LOOK_MICROS = 250_000;
+    private static final long LOOK_MICROS = ReservedCancels.NOTICE_MICROS / 2;
 
     /** Orders return only if they could stay for this long at that share of each rate, so that none goes to and fro. */
     private static final long RETURN_FOR_MICROS = 2_000_000;
@@ -228,7 +229,7 @@ final class EarlyWithdrawals {
     private void plan() {
         long now = time.wallMicros();
         // Withdrawals end a look ahead of the expiry, so that none is left to compete with it.
-        CancelForecast forecast = forecast(cancelsInQueue.getAsInt(), 1, now + 2 * LOOK_MICROS);
+        CancelForecast forecast = forecast(cancelsInQueue.getAsInt(), 1, now + ReservedCancels.NOTICE_MICROS);
         for (Due due : queue.tailSet(new Due(now, Long.MAX_VALUE, List.of()), false)) {
             if (due.atMicros() > forecast.horizonMicros) {
                 break;
