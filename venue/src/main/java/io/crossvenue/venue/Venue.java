@@ -79,7 +79,7 @@ public final class Venue {
         AccountOrders orders = new AccountOrders(context);
         RecordReplay earlier =
                 new RecordReplay(context, file, finished, account, kalshi ? orders : new RecordReplay.Witness() {});
-        recorder = new Recorder(loop(), config, file);
+        recorder = new Recorder(context, file);
 
         FairPrices fair = new FairPrices(config.seed(), config.contracts(), config.venueCount(), config.market());
         feed = new Feed(context, contract -> fair.listed(contract, config.venueIndex()));

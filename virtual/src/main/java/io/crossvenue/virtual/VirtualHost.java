@@ -32,6 +32,7 @@ public final class VirtualHost implements Host {
     private @Nullable Delay starvation;
     private long skewMicros;
     private @Nullable Trap trap;
+    private @Nullable Runnable beforeClockReading;
     private Runnable onDeath = () -> {};
 
     VirtualHost(World world, Machine machine) {
@@ -96,7 +97,7 @@ public final class VirtualHost implements Host {
         }
     }
 
-    /** Called from {@link #atStep}, this stops a task halfway: the rest of it happens that much later. */
+    /** Called from {@link #atStep} or before a reading of a clock, this stops a task halfway: the rest of it happens that much later. */
     public void pauseFor(Duration time) {
         pause();
         world.schedule(time.toNanos(), this::resume);
@@ -123,6 +124,11 @@ public final class VirtualHost implements Host {
      */
     public void atStep(BiPredicate<Step, Machine> where, int skip, Runnable fault) {
         trap = new Trap(where, skip, fault);
+    }
+
+    /** Runs this whenever one of the process's tasks is about to read a clock, so that it can stall there. Null ends that. */
+    public void beforeEachClockReading(@Nullable Runnable fault) {
+        beforeClockReading = fault;
     }
 
     /** Forgets a fault that is still waiting for its step. */
@@ -189,6 +195,12 @@ public final class VirtualHost implements Host {
         if (alive) {
             world.halted(new Halt(this, world.nowNs(), why, cause));
             kill();
+        }
+    }
+
+    void readsClock() {
+        if (beforeClockReading != null && world.running != null && world.running.process == this) {
+            beforeClockReading.run();
         }
     }
 

@@ -1,18 +1,21 @@
 package io.crossvenue.venue.book;
 
 import io.crossvenue.venue.child.VenueChild;
+import io.crossvenue.venue.runtime.VenueClock;
 import io.crossvenue.venuefix.orders.Request;
 import java.util.function.Predicate;
 
 /** Price-time matching. Every trade is at the resting order's price, and only the desk's trades are reported. */
 public final class Matcher {
+    private final VenueClock clock;
     private final Books books;
     private final Desk desk;
     private final Predicate<VenueChild> expired;
     private final OtherFirms others;
 
     /** {@code expired} is given each resting child before it trades, and says whether it has removed it. */
-    public Matcher(Books books, Desk desk, Predicate<VenueChild> expired, OtherFirms others) {
+    public Matcher(VenueClock clock, Books books, Desk desk, Predicate<VenueChild> expired, OtherFirms others) {
+        this.clock = clock;
         this.expired = expired;
         this.books = books;
         this.desk = desk;
@@ -54,8 +57,16 @@ public final class Matcher {
         return false;
     }
 
-    /** Trades another firm's order, and returns what is left of it. */
+    /** Trades another firm's order at one instant, and returns what is left of it. */
     public long take(int contract, boolean buy, int limit, long size) {
+        long[] left = {size};
+        if (books.side(contract, !buy).reachedBy(limit)) {
+            clock.atOneInstant(() -> left[0] = match(contract, buy, limit, size));
+        }
+        return left[0];
+    }
+
+    private long match(int contract, boolean buy, int limit, long size) {
         BookSide side = books.side(contract, !buy);
         long left = size;
         while (left > 0 && side.reachedBy(limit)) {

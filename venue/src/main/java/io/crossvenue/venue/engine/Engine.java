@@ -65,7 +65,7 @@ public final class Engine {
         this.context = context;
         this.books = books;
         expiries = new ExpiryTimer(context, this::expire);
-        this.matcher = new Matcher(books, this::filled, this::expireIfDue, others);
+        this.matcher = new Matcher(context.clock(), books, this::filled, this::expireIfDue, others);
         this.recorder = recorder;
         this.finished = finished;
         this.account = account;

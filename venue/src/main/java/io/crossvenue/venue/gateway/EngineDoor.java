@@ -54,15 +54,16 @@ public final class EngineDoor {
     public void stall(boolean now) {
         stalled = now;
         while (!stalled && !held.isEmpty()) {
-            held.remove().run();
+            context.clock().atOneInstant(held.remove());
         }
     }
 
+    /** Every request passes here, and takes effect at one instant. */
     public void unlessStalled(Runnable task) {
         if (stalled) {
             held.add(task);
         } else {
-            task.run();
+            context.clock().atOneInstant(task);
         }
     }
 

@@ -75,7 +75,7 @@ public final class StandingPrices implements BookSide.Watcher {
         Best best = sides[index];
         long others = topPrice == 0 ? 0 : side.others(top);
         long shown = topPrice == 0 ? 0 : side.size(top);
-        long now = context.loop().wallMicros();
+        long now = context.clock().trueMicros();
         // Short parts let the audit tell how much stayed queued ahead of the desk's child.
         if (topPrice != best.price || (shown > others && now - best.recordedUntilMicros >= STOOD_MIN_MICROS)) {
             record(index);
@@ -117,7 +117,7 @@ public final class StandingPrices implements BookSide.Watcher {
 
     private void record(int index) {
         Best best = sides[index];
-        long now = context.loop().wallMicros();
+        long now = context.clock().trueMicros();
         if (best.price == 0 || now == best.recordedUntilMicros || now - best.sinceMicros < STOOD_MIN_MICROS) {
             return;
         }
