@@ -13,7 +13,7 @@
  *
  * <p>Cancels go first, and have a fifth of the burst to themselves. If they queue, those of orders about to expire
  * lead, and then those nearest the market. Every tenth message may then be a query, so that a lost answer does not wait
- * for the end of a mass cancel.
+ * for the end of a mass cancel. A child whose order expires soon rests only if its cancel will have a message.
  *
  * <p>Urgent queries come next, and then new children. When many children wait for a query, as after a venue has
  * cancelled a whole book, the venue's list settles them a page at a time. Stuck children together get at most a quarter
