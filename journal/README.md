@@ -108,6 +108,7 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [The slowest door](command-start.md)
 - [Room for operators](connection-room.md)
 - [What a person sees is what is sent](console-input.md)
+- [The console's record of changes in doubt](changes-in-doubt.md)
 - [Dating changes](dating-changes.md)
 - [One way to date a FIX request](dating-fix-requests.md)
 - [How the command line dates a change](dating-commands.md)

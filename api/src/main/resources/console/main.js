@@ -1,4 +1,5 @@
 import { showConnection, watchKills } from "./banners.js";
+import { startDoubts } from "./in-doubt.js";
 import { get } from "./net/api.js";
 import { routers } from "./net/routers.js";
 import { signOut } from "./net/session.js";
@@ -77,6 +78,7 @@ const kills = watchKills((signedIn) => {
   role = signedIn.role;
   showPage();
 });
+startDoubts(me.name, orders);
 startTrade(me, orders);
 startOwnPositions();
 startDeskPositions();

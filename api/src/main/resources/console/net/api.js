@@ -1,3 +1,4 @@
+import { doubts } from "./doubts.js";
 import { inPlainWords } from "./refusals.js";
 import { routers } from "./routers.js";
 import { savedKey, signOut } from "./session.js";
@@ -6,7 +7,7 @@ import { savedKey, signOut } from "./session.js";
 const ANSWER_TIMEOUT_MS = 7000;
 /** After this long the market has moved, so an order that has not been entered never will be. */
 export const ENTER_WITHIN_MS = 15_000;
-/** Long enough to hear that. Then a person decides whether to go on. */
+/** Long enough to hear that. Then the change is shown as in doubt, and its user may go on. */
 const REPEAT_FOR_MS = ENTER_WITHIN_MS + 3000;
 const REPEAT_EVERY_MS = 300;
 const NO_ANSWER = 0;
@@ -23,6 +24,8 @@ export class ApiError extends Error {
     this.code = code;
     this.status = status;
     this.partlySaved = partlySaved;
+    /** @type {Promise<string> | undefined} of a change that is left in doubt: what becomes of it, or "" if the user stops asking */
+    this.outcome = undefined;
   }
 
   /** Whether the request may have been saved all the same. */
@@ -105,19 +108,43 @@ export function decidedNow(seen) {
 }
 
 /**
- * Sends a change that is safe to repeat, and repeats it, on whichever router is chosen, while its outcome is unknown.
- * An attempt that got no answer may yet be saved, so of later refusals only "never entered" ends the doubt.
+ * Sends a change that is safe to repeat. It is among the {@link doubts} from before it leaves until its outcome is known.
  * @param {string} method
  * @param {string} path
- * @param {{enterBy?: string} | Record<string, unknown> | null} [body]
- * @param {{inDoubt?: boolean, seen?: string | null, onRepeat?: () => void}} options `inDoubt`: an earlier call may have been saved
+ * @param {{enterBy?: string} | Record<string, unknown> | null} body
+ * @param {Pick<import("./doubts.js").Doubt, "about" | "kind"> & {seen?: string | null, onRepeat?: () => void}} options
  */
-export async function deliver(method, path, body, { inDoubt = false, seen, onRepeat } = {}) {
-  const id = body && "clientOrderId" in body ? String(body.clientOrderId) : "";
+export async function deliver(method, path, body, { about, kind, seen, onRepeat } = { about: path }) {
+  const earlier = doubts.like({ method, path, body });
+  const doubt = { about, kind, method, path, body, headers: decidedNow(seen) };
+  doubts.attend(doubt);
+  if (earlier) doubts.remove(earlier); // This one stands for both.
+  try {
+    const answer = await repeatWhileUnknown(doubt, onRepeat);
+    doubts.remove(doubt);
+    return answer;
+  } catch (caught) {
+    const error = /** @type {ApiError} */ (caught);
+    // An edit of the desk that some shards have reaches the others by itself.
+    const known = (error.code === "overtaken" && !body?.enterBy) || (error.partlySaved && path.startsWith("/v1/admin/"));
+    if (!known && (error.unknown || earlier)) error.outcome = doubts.release(doubt);
+    else doubts.remove(doubt);
+    throw error;
+  }
+}
+
+/**
+ * It repeats on whichever router is chosen. An attempt that got no answer may yet be saved, so of later refusals only "never
+ * entered" ends the doubt.
+ * @param {import("./doubts.js").Doubt} change
+ * @param {() => void} [onRepeat]
+ */
+async function repeatWhileUnknown({ method, path, body, headers: dated }, onRepeat) {
+  const id = body?.clientOrderId ?? "";
   const isNew = unusedIds.delete(id);
-  const headers = { ...decidedNow(seen), ...(id && !isNew && { "Crossvenue-May-Repeat": "true" }) };
+  const headers = { ...dated, ...(id && !isNew && { "Crossvenue-May-Repeat": "true" }) };
   const giveUpAt = Date.now() + REPEAT_FOR_MS;
-  let [refusal, code] = ["", ""];
+  let [inDoubt, refusal, code] = [false, "", ""];
   // The wall clock, read just before each attempt, so that a laptop that wakes does not send an old order.
   while (Date.now() < giveUpAt) {
     try {

@@ -63,8 +63,9 @@ export function showKills(health) {
 /** The dialog opens with the focus on Back, so a stray Enter changes nothing. @param {Kill} kill @param {boolean} on */
 export function askToSwitch(kill, on) {
   const seen = revisionOnShow;
+  const about = `${on ? "Kill" : "Resume"} trading for ${describeKill(kill)}`;
   ask({
-    title: `${on ? "Kill" : "Resume"} trading for ${describeKill(kill)}?`,
+    title: `${about}?`,
     content: [
       tag("p.notice.bad", !on && kill.scope === "desk" && lostHistory()),
       tag("p", on ? killing(kill) : resuming(kill)),
@@ -75,7 +76,7 @@ export function askToSwitch(kill, on) {
     action: async (_, onRepeat) => {
       const repeating = () => onRepeat(on ? `The kill is not confirmed. ${wayOut()}` : "");
       try {
-        await deliver("PUT", "/v1/admin/kills", { ...kill, on }, { seen, onRepeat: repeating });
+        await deliver("PUT", "/v1/admin/kills", { ...kill, on }, { about, seen, onRepeat: repeating });
       } catch (caught) {
         const error = /** @type {import("../net/api.js").ApiError} */ (caught);
         error.message = on ? failedKill(error) : failedResume(error);

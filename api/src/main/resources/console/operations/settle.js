@@ -1,4 +1,4 @@
-import { attempt, decidedNow, get, path } from "../net/api.js";
+import { deliver, get, path } from "../net/api.js";
 import { routers } from "../net/routers.js";
 import { hasStopped } from "../trade/words.js";
 import { ask, field } from "../ui/dialog.js";
@@ -60,7 +60,7 @@ export function askToSettle(child) {
     ],
     verb: "Settle child",
     dangerous: true,
-    action: async (fields) => {
+    action: async (fields, onRepeat) => {
       if (!shown) throw new Error("Nothing was sent, because the child's price and fills are not on show yet.");
       if (fields.has("route") && !offerRouting(await fetchOrder())) {
         throw new Error("Nothing was sent, because the rest can no longer be routed. Confirm again to settle without that.");
@@ -68,7 +68,7 @@ export function askToSettle(child) {
       const [execIds, prices, sizes, fees] = ["execId", "price", "size", "fee"].map((name) => fields.getAll(name));
       const listed = execIds.map((execId, i) => ({ execId, price: prices[i], size: Number(sizes[i]), fee: fees[i] }));
       const body = { note: fields.get("note"), fills: listed, route: fields.has("route") };
-      await attempt("POST", path`/v1/admin/children/${childId}/settlement`, { body, headers: decidedNow() });
+      await deliver("POST", path`/v1/admin/children/${childId}/settlement`, body, { about: `Settle ${childId} by hand`, onRepeat });
     },
   });
 }

@@ -63,7 +63,7 @@ async function show(trader, contract, onBooked) {
     action: async (fields, onRepeat) => {
       const [venue, size, price, fee, note] = ["venue", "size", "price", "fee", "note"].map((name) => String(fields.get(name)).trim());
       const body = { id, trader, contract, venue, size: Number(size), price, fee, note, carried: fields.has("carried") };
-      await deliver("POST", "/v1/admin/adjustments", body, { onRepeat });
+      await deliver("POST", "/v1/admin/adjustments", body, { about: `Adjust ${trader}'s position in ${contract} by ${signed(body.size)}`, onRepeat });
       onBooked();
     },
   });
@@ -90,7 +90,7 @@ function askToUndo({ id, trader, contract, venue, size, price: paid, note }, onB
     verb: "Undo adjustment",
     dangerous: true,
     action: async (_, onRepeat) => {
-      await deliver("DELETE", path`/v1/admin/adjustments/${id}`, null, { onRepeat });
+      await deliver("DELETE", path`/v1/admin/adjustments/${id}`, null, { about: `Undo the adjustment of ${trader}'s position in ${contract}`, onRepeat });
       onBooked();
     },
   });

@@ -1,9 +1,10 @@
 import { deliver, ENTER_WITHIN_MS, getPatiently, newId, path, pause } from "../net/api.js";
+import { doubts } from "../net/doubts.js";
 import { routers } from "../net/routers.js";
+import { isOpen } from "../trade/words.js";
 import { count } from "../ui/format.js";
 import { sum } from "./close-side.js";
 
-const ENDED = ["filled", "cancelled", "expired"];
 const FOLLOW_FOR_MS = 15_000;
 /** About how many orders close opposite parts. */
 const TURNS = 10;
@@ -21,8 +22,7 @@ export async function limitsOf(trader) {
 
 /**
  * Sends immediate reduce-only orders, and says what they closed. So does a failure. Two sides take turns, since either may stop
- * short, and the other then goes only as far as leaves the net position that was meant. Doing it twice is safe, since later
- * orders can only close what earlier ones have left.
+ * short, and the other then goes only as far as leaves the net position that was meant.
  * @param {string} contract
  * @param {{side: string, size: number, sizeMin: number, limit: string}[]} sides
  * @param {{sizeMax: number, trader?: string, onRepeat: () => void}} options
@@ -41,8 +41,7 @@ export async function sendCloses(contract, sides, { sizeMax, trader, onRepeat })
       const size = Math.min(next.left, most, sizeMax);
       const enterBy = new Date(routers.now() + ENTER_WITHIN_MS).toISOString();
       const order = { clientOrderId: newId(), contract, side: next.side, size, limit: next.limit, timeInForce: "ioc", reduceOnly: true, enterBy };
-      const saved = await deliver("POST", trader ? path`/v1/admin/traders/${trader}/orders` : "/v1/orders", order, { onRepeat });
-      const filled = await filledInTheEnd(saved.body);
+      const filled = await filledInTheEnd(order, trader, onRepeat);
       closed = sum([closed, filled]);
       next.left -= Math.ceil(filled);
       next.stopped = filled < size;
@@ -54,12 +53,48 @@ export async function sendCloses(contract, sides, { sizeMax, trader, onRepeat })
   return closed ? report() : "Nothing traded.";
 }
 
-/** @param {{orderId: string, status: string, filled: number}} order */
-async function filledInTheEnd(order) {
-  for (const giveUpAt = Date.now() + FOLLOW_FOR_MS; !ENDED.includes(order.status); ) {
-    if (Date.now() > giveUpAt) throw new Error(`Order ${order.orderId} is saved, and may still trade.`);
+/**
+ * Its user decided on the next close without knowing what an earlier one would do, so this throws while one is in doubt, and once
+ * more to tell its outcome.
+ * @param {string} contract
+ * @param {string} [trader]
+ */
+export function requireNoCloseInDoubt(contract, trader) {
+  const earlier = doubts.unattended.find(({ kind, path, body }) => kind === "close" && path === ordersOf(trader) && body.contract === contract);
+  if (!earlier) return;
+  if (earlier.outcome) {
+    doubts.remove(earlier);
+    throw new Error(`No new order was sent, because an earlier close was in doubt. ${earlier.outcome} Confirm again to close what is shown above.`);
+  }
+  const advice = "To close without waiting for it, go back and press Stop asking.";
+  throw Object.assign(new Error(`No new order was sent, because an earlier close may still trade. ${advice}`), { outcome: doubts.release(earlier) });
+}
+
+/** @param {{orderId: string, size: number, filled: number}} order one that has ended */
+export const closeResult = ({ orderId, size, filled }) => `Order ${orderId} has ended, and closed ${count(filled)} of ${count(size)}.`;
+
+/** @param {string} [trader] */
+const ordersOf = (trader) => (trader ? path`/v1/admin/traders/${trader}/orders` : "/v1/orders");
+
+/**
+ * A close is in doubt until it has ended, and not only until it is saved.
+ * @param {{contract: string, side: string, size: number, limit: string, enterBy: string}} body
+ * @param {string | undefined} trader
+ * @param {() => void} onRepeat
+ */
+async function filledInTheEnd(body, trader, onRepeat) {
+  const about = `Close ${trader ? `${trader}'s` : "your"} position in ${body.contract} (${body.side} ${count(body.size)} YES, limit ${body.limit})`;
+  const close = { about, kind: /** @type {const} */ ("close"), method: "POST", path: ordersOf(trader), body, headers: {} };
+  let { body: order } = await deliver("POST", close.path, body, { ...close, onRepeat });
+  const doubt = { ...close, orderId: order.orderId };
+  doubts.attend(doubt);
+  for (const giveUpAt = Date.now() + FOLLOW_FOR_MS; isOpen(order); ) {
+    if (Date.now() > giveUpAt) {
+      throw Object.assign(new Error(`Order ${order.orderId} is saved, and may still trade.`), { outcome: doubts.release(doubt) });
+    }
     await pause();
     order = await getPatiently(path`/v1/orders/${order.orderId}`).catch(() => order);
   }
+  doubts.remove(doubt);
   return order.filled;
 }

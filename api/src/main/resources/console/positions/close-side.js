@@ -19,7 +19,7 @@ export class CloseSide {
   /** The largest least size of its venues. */
   sizeMin = 0;
   /** The size of its trader's open orders on its side. */
-  #open = 0;
+  open = 0;
   #label = tag("span");
   #preview = tag("p.faint");
 
@@ -58,7 +58,7 @@ export class CloseSide {
    * @param {{bids: Level[], asks: Level[], listings: import("../net/types.js").Listing[], marketToBuy?: string | null, marketToSell?: string | null}} book
    */
   follow({ byVenue, openBuy = 0, openSell = 0 }, { bids, asks, listings, marketToBuy, marketToSell }) {
-    this.#open = this.side === "buy" ? openBuy : openSell;
+    this.open = this.side === "buy" ? openBuy : openSell;
     this.sizeMin = Math.ceil(Math.max(0, ...listings.filter(({ venue }) => this.sign * byVenue[venue] < 0).map(({ minSize }) => minSize)));
     this.#market = (this.side === "buy" ? marketToBuy : marketToSell) ?? null;
     this.#parts = Object.entries(byVenue).flatMap(([venue, size]) => (this.sign * size < 0 ? [[venue, Math.abs(size)]] : []));
@@ -74,7 +74,7 @@ export class CloseSide {
     const average = this.wouldClose ? `, at about ${price(String(total / this.wouldClose))} net` : "";
     const best = this.#levels.find(({ venue }) => this.#parts.some(([held]) => held === venue));
     const first = best ? `The best on ${best.venue} needs a limit of ${price(best.limitToTake)}.` : "No venue where this is held is in contact and has a price.";
-    const open = this.#open ? ` That is less whatever the open orders to ${this.side} ${count(this.#open)} would close.` : "";
+    const open = this.open ? ` That is less whatever the open orders to ${this.side} ${count(this.open)} would close.` : "";
     say(this.#label, `${worst} price to ${this.side} ${count(this.size)} YES, net of fees`);
     say(this.#preview, `${first} ${at}, ${count(this.wouldClose)} of ${count(this.size)} would close${average}.${open}`);
   }

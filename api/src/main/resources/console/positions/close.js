@@ -3,7 +3,7 @@ import { LIMIT_RULE } from "../trade/figures.js";
 import { ask, field, Retype } from "../ui/dialog.js";
 import { element, fill, say, tag } from "../ui/dom.js";
 import { markFresh, markStale } from "../ui/stale.js";
-import { limitsOf, sendCloses } from "./close-orders.js";
+import { limitsOf, requireNoCloseInDoubt, sendCloses } from "./close-orders.js";
 import { CloseSide, sum } from "./close-side.js";
 import { signed, venueParts } from "./columns.js";
 
@@ -70,6 +70,7 @@ export function askToClose(position, onSent, trader) {
     content: [parts, fields, warning],
     verb: "Close position",
     action: async (_, onRepeat) => {
+      requireNoCloseInDoubt(contract, trader);
       const asked = sides();
       const shown = asked.map(({ size, limit }) => ({ size, limit }));
       const mistyped = asked.find(({ limit }) => !limit);
@@ -91,7 +92,9 @@ export function askToClose(position, onSent, trader) {
         const { size, limit } = shown[at];
         return { side, size: asked.length > 1 ? Math.min(size, wouldClose) : size, sizeMin, limit };
       });
-      const report = await sendCloses(contract, orders, { sizeMax: allowed("orderSize"), trader, onRepeat }).finally(onSent);
+      // Another tab's close is not among this one's doubts.
+      const others = asked.some(({ open }) => open > 0) ? " Other orders were open, and that leaves out what they trade." : "";
+      const report = (await sendCloses(contract, orders, { sizeMax: allowed("orderSize"), trader, onRepeat }).finally(onSent)) + others;
       await look(getPatiently).catch(() => {
         throw new Error(report);
       });

@@ -35,7 +35,7 @@ async function show(name, onChanged) {
     ask({
       ...question,
       action: async (fields, onRepeat) => {
-        await deliver(method, path`/v1/admin/contracts/${name}` + under, body?.(fields), { seen, onRepeat });
+        await deliver(method, path`/v1/admin/contracts/${name}` + under, body?.(fields), { about: `${question.verb} (${name})`, seen, onRepeat });
         onChanged();
       },
     });

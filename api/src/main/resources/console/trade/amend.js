@@ -79,8 +79,10 @@ export function askToAmend(order, orders) {
         warned = true;
         throw new Retype(limit, "Not sent yet. Use the button to trade at any price, or type another limit.");
       }
+      const to = [change.size && `size ${count(change.size)}`, change.limit && `limit ${change.limit}`].filter(Boolean).join(" and ");
+      const options = { about: `Amend order ${order.orderId} in ${order.contract} to ${to}`, kind: /** @type {const} */ ("amendment"), onRepeat };
       try {
-        orders.merge((await deliver("PATCH", path`/v1/orders/${order.orderId}`, { amendId, ...change }, { onRepeat })).body);
+        orders.merge((await deliver("PATCH", path`/v1/orders/${order.orderId}`, { amendId, ...change }, options)).body);
       } catch (caught) {
         const { code, message } = /** @type {import("../net/api.js").ApiError} */ (caught);
         if (!FIGURE_REFUSED.includes(code)) throw caught;

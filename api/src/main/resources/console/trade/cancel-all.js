@@ -19,7 +19,7 @@ export function startCancelAll(orders) {
       verb: "Cancel all",
       dangerous: true,
       action: (_, onRepeat) =>
-        deliver("DELETE", "/v1/orders", null, { onRepeat }).catch((error) => {
+        deliver("DELETE", "/v1/orders", null, { about: "Cancel all your orders", onRepeat }).catch((error) => {
           if (error.partlySaved) error.message = `${error.message.replace(/\.$/, "")}. Confirm again to reach the other shards.`;
           throw error;
         }),

@@ -1,11 +1,12 @@
 // The selected order: where it stands, what can be done to it, and why it went where it did.
 
-import { deliver, get, path } from "../net/api.js";
+import { get, path } from "../net/api.js";
 import { Poll } from "../net/poll.js";
 import { byId, fill, say, tag } from "../ui/dom.js";
 import { counted } from "../ui/format.js";
 import { redraw } from "../ui/redraw.js";
 import { askToAmend } from "./amend.js";
+import { cancelOrder } from "./cancel.js";
 import { explain, summary } from "./explanation.js";
 import { isChangeable, isOpen } from "./words.js";
 
@@ -61,11 +62,12 @@ export function startOrderDetail(orders) {
     const onRepeat = () => say(problem, `No answer yet to the cancel of ${order.orderId}. Repeating it.`);
     setCancelling(order.orderId, true);
     try {
-      orders.merge((await deliver("DELETE", path`/v1/orders/${order.orderId}`, null, { onRepeat })).body);
+      orders.merge((await cancelOrder(order, onRepeat)).body);
       say(problem, "");
     } catch (caught) {
-      const { unknown, message } = /** @type {import("../net/api.js").ApiError} */ (caught);
-      say(problem, `Cancel of ${order.orderId} ${unknown ? "is in doubt" : "failed"}: ${message}.`);
+      const { outcome, message } = /** @type {import("../net/api.js").ApiError} */ (caught);
+      // One that is in doubt is shown at the top of the page until it is settled.
+      say(problem, outcome ? "" : `Cancel of ${order.orderId} failed: ${message}.`);
     } finally {
       setCancelling(order.orderId, false);
     }

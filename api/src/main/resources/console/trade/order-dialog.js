@@ -1,10 +1,11 @@
 // Any order that the key may see, opened over the page by its id or a child's.
 
-import { deliver, get, path } from "../net/api.js";
+import { get, path } from "../net/api.js";
 import { Poll } from "../net/poll.js";
 import { ask } from "../ui/dialog.js";
 import { byId, fill, say, tag } from "../ui/dom.js";
 import { redraw } from "../ui/redraw.js";
+import { cancelOrder } from "./cancel.js";
 import { explain } from "./explanation.js";
 import { isChangeable, termsText } from "./words.js";
 
@@ -54,7 +55,6 @@ function askToCancel(order) {
     content: [tag("p", `${termsText(order)}. It may still fill.`), tag("p.faint", "This is recorded under your name.")],
     verb: "Cancel order",
     dangerous: true,
-    action: (_, onRepeat) =>
-      deliver("DELETE", path`/v1/orders/${order.orderId}`, null, { onRepeat }).then(() => poll.restart()),
+    action: (_, onRepeat) => cancelOrder(order, onRepeat).then(() => poll.restart()),
   });
 }

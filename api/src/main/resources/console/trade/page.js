@@ -22,7 +22,7 @@ export function startTrade(me, orders) {
   startCancelAll(orders);
   startBook(ticket);
   startPreview(ticket);
-  const submission = startSubmission(me.name, ticket, orders, {
+  const submission = startSubmission(ticket, orders, {
     // Delete and A must not act on an earlier order by mistake, nor on this one in place of one that was picked since.
     onEntered: () => blotter.select(""),
     onAccepted: (orderId) => blotter.selected() || blotter.select(orderId),

@@ -1,77 +1,68 @@
-// Sends the ticket, once. The request is saved in the tab before it leaves, and no other is sent until its fate is
-// known. Every repeat, even after a reload, is the same request with the same clientOrderId and enterBy.
+// Sends the ticket, once. No other order is sent until its fate is known, even after a reload.
 
 import { deliver, ENTER_WITHIN_MS, newId } from "../net/api.js";
+import { doubts } from "../net/doubts.js";
 import { routers } from "../net/routers.js";
-import { button, byId, fill, say, tag } from "../ui/dom.js";
+import { byId, fill, say, tag } from "../ui/dom.js";
 import { capitalised } from "../ui/format.js";
 import { disarm, focusKeys, keyboard, stopKeyboard } from "../ui/keyboard.js";
 import { holdsAName } from "./figures.js";
-import { isAnyPrice, optionsText, termsText } from "./words.js";
+import { isAnyPrice, NEVER_ENTERED, optionsText, termsText } from "./words.js";
 
 /** @typedef {import("../net/types.js").OrderRequest} OrderRequest */
 
 /**
- * @param {string} trader
  * @param {import("./ticket.js").Ticket} ticket
  * @param {import("./orders.js").Orders} orders
  * @param {{onEntered: () => void, onAccepted: (orderId: string) => void}} listener `onEntered`: the typist may believe
  *   that an order has left
  */
-export function startSubmission(trader, ticket, orders, listener) {
-  const storageKey = `crossvenue.unconfirmed.${trader}`;
-  /** @type {OrderRequest | null} */
-  let unconfirmed = null;
+export function startSubmission(ticket, orders, listener) {
+  let unconfirmed = false;
   let editsWhenSent = -1;
   /** Whether a refusal put the focus where it is, which the typist may not have seen. */
   let retyping = false;
   /** Whether the typist may take a later order, which was not sent, for the last one. */
   let overtaken = false;
 
-  /** @param {OrderRequest | null} request */
-  function setUnconfirmed(request) {
-    unconfirmed = request;
-    if (request) sessionStorage.setItem(storageKey, JSON.stringify(request));
-    else sessionStorage.removeItem(storageKey);
-    ticket.setWaiting(request !== null);
+  /** @param {boolean} waiting */
+  function setUnconfirmed(waiting) {
+    unconfirmed = waiting;
+    ticket.setWaiting(waiting);
   }
 
-  /** @param {OrderRequest} request @param {boolean} inDoubt */
-  async function send(request, inDoubt) {
+  /** @param {OrderRequest} request */
+  async function send(request) {
     const onRepeat = () => report(request, "warn", "No answer yet. Repeating the same order, which cannot trade twice.");
-    setUnconfirmed(request);
+    setUnconfirmed(true);
     report(request, "good", "Sending…");
     listener.onEntered();
     overtaken = false;
     try {
-      const { body: order } = await deliver("POST", "/v1/orders", request, { inDoubt, onRepeat });
-      setUnconfirmed(null);
+      const { body: order } = await deliver("POST", "/v1/orders", request, { about: orderText(request), kind: "order", onRepeat });
+      setUnconfirmed(false);
       orders.merge(order);
       report(request, "good", `Accepted as order ${order.orderId}.`);
       if (!overtaken) listener.onAccepted(order.orderId);
     } catch (caught) {
       const error = /** @type {import("../net/api.js").ApiError} */ (caught);
-      if (error.unknown) return askWhatNext(request, `${capitalised(error.message)}.`);
-      setUnconfirmed(null);
+      if (error.outcome) return awaitOutcome(request, `${capitalised(error.message)}.`, error.outcome);
+      setUnconfirmed(false);
       // The id comes back too: should an earlier attempt turn up after all, sending again cannot make a second order.
       // Any price does not, since the next size that is typed may be another order's.
       const limit = isAnyPrice(request.limit) ? "" : request.limit;
       if (ticket.edits === editsWhenSent)
         ticket.set({ size: String(request.size), limit, clientOrderId: request.clientOrderId });
-      if (error.neverEntered)
-        return report(request, "bad", "Never entered: it reached no leader in time, and cannot trade.");
-      report(request, "bad", `Refused: ${error.message}.`);
+      report(request, "bad", error.neverEntered ? NEVER_ENTERED : `Refused: ${error.message}.`);
     }
   }
 
-  /** @param {OrderRequest} request @param {string} doubt */
-  function askWhatNext(request, doubt) {
-    const abandon = () => {
-      setUnconfirmed(null);
-      report(request, "warn", `Stopped asking. If ${request.clientOrderId} was saved, it will appear in the blotter.`);
-    };
-    const choices = [button("Stop asking", abandon), button("Repeat it", () => send(request, true))];
-    report(request, "warn", `${doubt} Repeating it cannot trade twice.`, tag("div.actions", ...choices));
+  /** @param {OrderRequest} request @param {string} doubt @param {Promise<string>} outcome */
+  async function awaitOutcome(request, doubt, outcome) {
+    setUnconfirmed(true);
+    report(request, "warn", `${doubt} Still asking, which cannot trade twice.`);
+    report(request, "warn", (await outcome) || `Stopped asking. If ${request.clientOrderId} was saved, it will appear in the blotter.`);
+    setUnconfirmed(false);
   }
 
   /** After an order the focus is in the size, so that is where a search lands if its slash was missed. */
@@ -118,7 +109,7 @@ export function startSubmission(trader, ticket, orders, listener) {
     byId("ticket-options").removeAttribute("open"); // To make room for the answer.
     editsWhenSent = ticket.edits;
     say(byId("ticket-problem"), "");
-    send(request, false);
+    send(request);
   }
 
   for (const control of ticket.form.querySelectorAll("input, #send")) {
@@ -133,21 +124,20 @@ export function startSubmission(trader, ticket, orders, listener) {
   keyboard.addEventListener("escape", () => nameInTicket() && disarm());
   ticket.form.addEventListener("input", () => say(byId("ticket-problem"), ""));
 
-  const saved = JSON.parse(sessionStorage.getItem(storageKey) ?? "null");
-  if (saved) {
-    setUnconfirmed(saved);
-    askWhatNext(saved, "This order may or may not have been saved.");
-  }
+  const left = doubts.unattended.find(({ kind, outcome }) => kind === "order" && !outcome);
+  if (left) awaitOutcome(left.body, "This order may or may not have been saved.", doubts.release(left));
   return { awaitsLimit: () => retyping };
 }
+
+/** @param {OrderRequest} request */
+const orderText = (request) => [termsText(request), optionsText(request)].filter(Boolean).join("; ");
 
 /**
  * The answer names its order, because the ticket may hold the next one by now.
  * @param {OrderRequest} request
  * @param {"good" | "warn" | "bad"} tone
- * @param {import("../ui/dom.js").Content[]} content
+ * @param {string} text
  */
-function report(request, tone, ...content) {
-  const order = [termsText(request), optionsText(request)].filter(Boolean).join("; ");
-  fill(byId("ticket-result"), tag(`div.notice.${tone}`, tag("b", `${order}. `), ...content));
+function report(request, tone, text) {
+  fill(byId("ticket-result"), tag(`div.notice.${tone}`, tag("b", `${orderText(request)}. `), text));
 }

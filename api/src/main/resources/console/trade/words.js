@@ -82,7 +82,9 @@ const PASSED_OVER = {
   terms: "its fee, tick or least size rules it out",
 };
 
-/** @param {Summary} order */
+export const NEVER_ENTERED = "Never entered: it reached no leader in time, and cannot trade.";
+
+/** @param {{status: string}} order */
 export const isOpen = ({ status }) => status === "working" || status === "paused" || status === "cancelling";
 
 /** @param {{status: string}} order */

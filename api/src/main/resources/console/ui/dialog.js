@@ -45,7 +45,7 @@ export function ask({ title, content, verb, dangerous = false, action }) {
   }
 
   let inDoubt = false;
-  form.addEventListener("invalid", formFailed, { capture: true });
+  form.addEventListener("invalid", () => formFailed(), { capture: true });
   form.addEventListener("submit", async (event) => {
     event.preventDefault();
     if (confirm.ariaDisabled) return;
@@ -55,15 +55,20 @@ export function ask({ title, content, verb, dangerous = false, action }) {
       await action(new FormData(form), onRepeat);
       dialog.close();
     } catch (caught) {
-      const { message, unknown } = /** @type {import("../net/api.js").ApiError} */ (caught);
+      const { message, unknown, outcome } = /** @type {import("../net/api.js").ApiError} */ (caught);
       say(problem, inDoubt && !unknown ? `${message.replace(/\.$/, "")}. ${STILL_IN_DOUBT}` : message);
       inDoubt ||= unknown;
+      outcome?.then((text) => {
+        if (!text || confirm.ariaDisabled) return;
+        inDoubt = false;
+        say(problem, text);
+      });
       if (caught instanceof Retype) {
         // The typist may not have seen the refusal, so from here on a key that is no part of a figure is a lost one.
         form.toggleAttribute("data-figures-only", true);
         caught.field.focus();
         caught.field.select();
-      } else formFailed();
+      } else formFailed(unknown || Boolean(outcome));
     } finally {
       setBusy(false);
     }

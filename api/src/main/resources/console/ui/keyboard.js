@@ -43,9 +43,9 @@ export const always = (step) => () => {
   return true;
 };
 
-/** For a form, which hears of Enter and of a click alike: it has not done what was asked. */
-export function formFailed() {
-  if (typing) stopKeyboard(LOST);
+/** For a form, which hears of Enter and of a click alike: it has not done what was asked, or cannot tell. */
+export function formFailed(inDoubt = false) {
+  if (typing) stopKeyboard(inDoubt ? "The outcome is not known yet" : LOST);
 }
 
 /**

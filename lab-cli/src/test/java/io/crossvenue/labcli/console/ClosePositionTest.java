@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.labcli.Terminal;
 import io.crossvenue.labcli.TestCluster;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.openqa.selenium.Keys;
 
 @InBrowser
 class ClosePositionTest extends ConsoleFixture {
+    private static final String CONFIRM = "dialog button[type=submit]";
+
     @RegisterExtension
     static final TestCluster CLUSTER = new TestCluster();
 
@@ -102,6 +105,37 @@ class ClosePositionTest extends ConsoleFixture {
         assertThat(savedOrders(4))
                 .filteredOn(order -> order.path("filled").asInt() > 0)
                 .allMatch(order -> order.path("size").asInt() <= 160);
+    }
+
+    @Test
+    void aCloseThatMayStillTradeHoldsBackTheNextEvenAfterAReload() throws Exception {
+        open(5, "C5", "0.40 100", "", "alder 300");
+        browser.sees("dialog", "100 of 300 would close");
+        CLUSTER.control("alder", "POST", "/events", Map.of("do", "venueStall"));
+        try {
+            browser.type("dialog [name=sell]", "0.35", Keys.ENTER);
+            browser.sees("dialog .problem", "may still trade");
+            browser.click(CONFIRM);
+            browser.sees("dialog .problem", "No new order was sent", "may still trade");
+
+            browser.reload();
+            browser.sees("#doubts", "In doubt: Close your position in C5", "may still trade");
+            browser.click("#own-positions tbody button");
+            browser.type("dialog [name=sell]", "0.35", Keys.ENTER);
+            browser.sees("dialog .problem", "No new order was sent", "may still trade");
+        } finally {
+            CLUSTER.control("alder", "POST", "/events", Map.of("do", "undo"));
+        }
+
+        browser.sees("dialog", "closed 100 of 300", "to sell 200 YES");
+        browser.click(CONFIRM);
+        browser.sees("dialog .problem", "No new order was sent", "closed 100 of 300");
+        assertThat(savedOrders(5)).hasSize(1);
+
+        CLUSTER.setBook("alder", "C5", "0.40 500", "");
+        browser.sees("dialog", "200 of 200 would close");
+        browser.click(CONFIRM);
+        browser.seesNo("dialog, #doubts p");
     }
 
     private void open(int trader, String contract, String bids, String asks, String... parts) throws Exception {

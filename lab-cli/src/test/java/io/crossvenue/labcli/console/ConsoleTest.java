@@ -86,8 +86,6 @@ class ConsoleTest extends ConsoleFixture {
         Browser.eventually(() -> assertThat((Long) browser.run("return lost")).isGreaterThan(2));
 
         browser.reload();
-        browser.sees("#ticket-result", "may or may not have been saved");
-        browser.click("#ticket-result button:last-child");
         browser.sees("#ticket-result", "Accepted as order");
         assertThat(savedOrders(2)).hasSize(1);
     }

@@ -65,6 +65,48 @@ class HeldChangeTest extends ConsoleFixture {
     }
 
     @Test
+    void anAmendmentWithNoAnswerStaysInDoubtAcrossAReloadUntilItIsSettled() {
+        String id = rest(CLUSTER.key(3), "C5");
+        openContract(0, CLUSTER.key(3), "C5");
+        browser.click(ORDER);
+        // The amendment reaches the leader, and no router's answer reaches the page.
+        browser.press("a900");
+        browser.run("""
+                const real = fetch;
+                window.fetch = (url, options) => real(url, options).then(
+                    answer => options.method === "PATCH" ? Promise.reject(new TypeError("no answer")) : answer);
+                """);
+        browser.press(ENTER);
+        browser.sees("dialog", "may or may not have been saved");
+        browser.sees("#keys-banner", "The outcome is not known yet");
+        browser.press(ESCAPE);
+        browser.sees("#doubts", "In doubt: Amend order " + id, "size 900");
+
+        browser.reload();
+
+        browser.sees("#doubts", "No longer in doubt: Amend order " + id, "It was saved.");
+        browser.click("#doubts button");
+        browser.reload();
+        browser.sees(ORDER, "Buy YES 900");
+        browser.seesNo("#doubts p");
+    }
+
+    @Test
+    void anAmendmentThatNeverArrivedIsNotMadeByAskingAboutIt() {
+        String id = rest(CLUSTER.key(4), "C6");
+        openContract(0, CLUSTER.key(4), "C6");
+        browser.click(ORDER);
+        browser.stall("PATCH", Integer.MAX_VALUE);
+        browser.press("a900", ENTER);
+        browser.sees("dialog", "No answer yet");
+
+        browser.reload();
+
+        browser.sees("#doubts", "Amend order " + id, "It is not in force, and never will be.");
+        browser.sees(ORDER, "Buy YES 100");
+    }
+
+    @Test
     void a503ThatIsNotARoutersLeavesADoubt() {
         openContract(0, CLUSTER.key(0), "C1");
 
@@ -117,15 +159,6 @@ class HeldChangeTest extends ConsoleFixture {
         browser.stall("POST /v1/orders$", 1);
 
         browser.press("b50", TAB, "0.45", ENTER);
-        Browser.eventually(() -> {
-            assertThat(browser.texts("#ticket-result"))
-                    .singleElement()
-                    .asString()
-                    .containsPattern("Never entered|Repeat it");
-        });
-        if (!browser.texts("#ticket-result button").isEmpty()) {
-            browser.click("#ticket-result button:last-child");
-        }
 
         browser.sees("#ticket-result", "Never entered");
         operate("PATCH", "/v1/admin/traders/T2/limits", Map.of("orderSize", 100));
