@@ -65,10 +65,16 @@ final class ConnectionWatch implements RequestFeed.Listener, SpareConnections.Co
      * @param first for its TLS handshake and the head of its first request
      * @param next from an answer until the whole head of the next request
      * @param body for each MiB of a body that it sends or is sent, or part of one
+     * @param halfClosed for an answer, once it has closed its sending side. It then looks the same as a client that has
+     *     given up, so it is served, but counts as gone after this long.
      */
-    record Patience(Duration first, Duration next, Duration body) {
+    record Patience(Duration first, Duration next, Duration body, Duration halfClosed) {
         static final Patience STANDARD =
                 new Patience(Duration.ofSeconds(10), Duration.ofSeconds(300), Duration.ofSeconds(20));
+
+        Patience(Duration first, Duration next, Duration body) {
+            this(first, next, body, Duration.ofSeconds(1));
+        }
     }
 
     private ConnectionWatch(Channel channel, Loop loop, Capacity capacity, ReadClock.Line line, QuickSubmits submits) {
@@ -86,6 +92,7 @@ final class ConnectionWatch implements RequestFeed.Listener, SpareConnections.Co
                 loop,
                 line,
                 new UnreadInput(channel, loop, line, capacity.unreadRequests(), () -> owner),
+                patience.halfClosed,
                 this);
     }
 

@@ -34,12 +34,12 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.nio.channels.ClosedChannelException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,12 +52,7 @@ final class RequestFeed {
     /** Decoded, the shortest header takes some forty times its bytes. */
     static final int HEADER_LINES_MAX = 100;
 
-    /**
-     * A client that has closed only its sending side looks the same as one that has given up. So it is served, but counts
-     * as gone once a request has had no answer for this long.
-     */
-    private static final long HALF_CLOSED_NS = TimeUnit.SECONDS.toNanos(1);
-
+    private final long halfClosedNs;
     private final Channel channel;
     private final Loop loop;
     private final ReadClock.Line line;
@@ -128,11 +123,18 @@ final class RequestFeed {
         }
     }
 
-    RequestFeed(Channel channel, Loop loop, ReadClock.Line line, UnreadInput input, Listener listener) {
+    RequestFeed(
+            Channel channel,
+            Loop loop,
+            ReadClock.Line line,
+            UnreadInput input,
+            Duration halfClosed,
+            Listener listener) {
+        halfClosedNs = halfClosed.toNanos();
         this.channel = channel;
         this.loop = loop;
         this.line = line;
-        answeredNs = loop.nowNs() - HALF_CLOSED_NS;
+        answeredNs = loop.nowNs() - halfClosedNs;
         held = new HeldClient(loop);
         this.input = input;
         this.listener = listener;
@@ -220,10 +222,10 @@ final class RequestFeed {
                 ? 0
                 : Math.min(
                         now - answeredNs, now - Objects.requireNonNull(passed).latestNs());
-        if (waitedNs >= HALF_CLOSED_NS) {
+        if (waitedNs >= halfClosedNs) {
             leave();
         } else if (!gone) {
-            loop.schedule(HALF_CLOSED_NS - waitedNs, this::leaveUnlessAnswered);
+            loop.schedule(halfClosedNs - waitedNs, this::leaveUnlessAnswered);
         }
     }
 

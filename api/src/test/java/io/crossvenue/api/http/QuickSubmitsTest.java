@@ -11,6 +11,7 @@ import io.crossvenue.router.front.Front;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -18,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -26,7 +28,13 @@ import org.junit.jupiter.api.Timeout;
 /** A connection's first submit goes through the gate, and its later ones the quick way. */
 @Timeout(60)
 class QuickSubmitsTest {
-    private final TestServer server = new TestServer();
+    private static final Duration FOR_EVER = Duration.ofHours(1);
+
+    private final Capacity.Pool places = new Capacity.Pool("calls", 8_192, 2_048);
+
+    /** It waits for ever, so a slow machine loses no answer. {@link RequestFeedTest} checks the real limit on virtual time. */
+    private final TestServer server = new TestServer(new Capacity(
+            1_000, new ConnectionWatch.Patience(FOR_EVER, FOR_EVER, FOR_EVER, FOR_EVER), places, places, places));
 
     @AfterEach
     void stop() {
@@ -57,6 +65,11 @@ class QuickSubmitsTest {
 
     @Test
     void aCrowdThatMustWaitForItsSlicesIsAnsweredEvenAfterClosingItsSendingSides() throws IOException {
+        Supplier<CompletableFuture<Front.Accepted>> accept = server.front.onSubmit;
+        server.front.onSubmit = () -> {
+            LockSupport.parkNanos(5_000_000); // As on a slow machine, the last of the crowd wait for seconds.
+            return accept.get();
+        };
         CompletableFuture<Boolean> allSent = new CompletableFuture<>();
         server.loop().execute(allSent::join);
         List<Socket> crowd = new ArrayList<>();

@@ -39,7 +39,7 @@ class RequestFeedTest implements RequestFeed.Listener {
                     .readClock()
                     .line();
             UnreadInput input = new UnreadInput(channel, loop, line, new ByteBudget(1 << 20, 1 << 20), () -> "alice");
-            new RequestFeed(channel, loop, line, input, this).start();
+            new RequestFeed(channel, loop, line, input, ConnectionWatch.Patience.STANDARD.halfClosed(), this).start();
             channel.writeInbound(
                     Unpooled.copiedBuffer("POST /v1/orders HTTP/1.1\r\nContent-Length: 2\r\n\r\n{}", US_ASCII));
         });
