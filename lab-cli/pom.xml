@@ -107,6 +107,11 @@
       </plugin>
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <systemPropertyVariables>
+            <release>crossvenue-${project.version}</release>
+          </systemPropertyVariables>
+        </configuration>
         <executions>
           <!-- These need the release archive. -->
           <execution>
@@ -119,9 +124,6 @@
               <includes>
                 <include>**/*IT.java</include>
               </includes>
-              <systemPropertyVariables>
-                <release>crossvenue-${project.version}</release>
-              </systemPropertyVariables>
             </configuration>
           </execution>
         </executions>

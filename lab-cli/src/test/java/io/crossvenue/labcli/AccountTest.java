@@ -3,9 +3,11 @@ package io.crossvenue.labcli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
+@Tag("slow")
 class AccountTest {
     @RegisterExtension
     static final TestCluster CLUSTER = new TestCluster();

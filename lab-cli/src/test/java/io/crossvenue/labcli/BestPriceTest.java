@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Prices on real processes, with the desk's own orders in the books. Here cedar has no fee and a tick of a cent. */
 @Timeout(120)
+@Tag("slow")
 class BestPriceTest {
     @RegisterExtension
     static final TestCluster CLUSTER =

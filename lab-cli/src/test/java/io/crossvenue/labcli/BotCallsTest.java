@@ -11,10 +11,12 @@ import java.net.http.HttpResponse;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** A bot's ways out, over HTTP and in the command line, on two shards whose leader is killed. The venues' records are the judge. */
+@Tag("slow")
 class BotCallsTest {
     @RegisterExtension
     static final TestCluster CLUSTER = new TestCluster("cluster.shards=2");

@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,6 +24,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** A key is revoked while one of three real routers is cut off, so that its copy of the desk still has the key. */
 @Timeout(120)
+@Tag("slow")
 class CutOffRouterKeyTest {
     private static final String ORDER = """
             {"contract":"C0","side":"buy","size":1,"limit":"0.40","timeInForce":"ioc"}""";

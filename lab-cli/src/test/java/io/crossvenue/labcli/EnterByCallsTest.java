@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Duration;
 import java.time.Instant;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** {@code enterBy} over HTTP and from the command line, on real processes. */
+@Tag("slow")
 class EnterByCallsTest {
     @RegisterExtension
     static final TestCluster CLUSTER = new TestCluster();

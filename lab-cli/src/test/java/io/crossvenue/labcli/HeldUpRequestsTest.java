@@ -18,12 +18,14 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
 
 /** Every call that writes is left unread in a paused router, which then wakes. A new call must be classed here. */
+@Tag("slow")
 class HeldUpRequestsTest {
     @RegisterExtension
     static final TestCluster CLUSTER = new TestCluster();

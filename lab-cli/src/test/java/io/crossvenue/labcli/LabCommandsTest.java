@@ -18,12 +18,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** {@code demo}, {@code run}, {@code audit} and {@code up}, on real processes. */
 @Timeout(300)
+@Tag("slow")
 class LabCommandsTest {
     private static final ObjectMapper JSON = new ObjectMapper();
 

@@ -8,12 +8,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Searches and the execution report, on two shards of which some routers hold no replica, and whose leader is killed. */
 @Timeout(180)
+@Tag("slow")
 class OversightTest {
     @RegisterExtension
     static final TestCluster CLUSTER = new TestCluster("cluster.shards=2", "cluster.routers=4", "cluster.replicas=3");

@@ -6,12 +6,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** An operator pulls the desk's children from one of three real routers that are cut off from each other. */
 @Timeout(120)
+@Tag("slow")
 class PullCommandTest {
     @RegisterExtension
     static final TestCluster CLUSTER = new TestCluster();

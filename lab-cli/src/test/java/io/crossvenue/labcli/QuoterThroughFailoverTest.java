@@ -23,6 +23,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -32,6 +33,7 @@ import org.junit.jupiter.api.io.TempDir;
  * quoter sends each amendment to the next router as soon as the last is answered, so each is its last word.
  * The load is light, unless {@code -Dpeak} is given.
  */
+@Tag("slow")
 class QuoterThroughFailoverTest {
     private static final List<String> LIGHT = List.of(
             "warmupSec=5",

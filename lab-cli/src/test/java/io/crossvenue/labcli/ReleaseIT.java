@@ -9,10 +9,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.spi.ToolProvider;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The release archive, outside the checkout, with the commands of the docs as they are written. */
+@Tag("slow")
 class ReleaseIT {
     private static final String RELEASE = System.getProperty("release");
 

@@ -3,10 +3,12 @@ package io.crossvenue.replication;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.time.Duration;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.MultipleFailuresError;
 
+@Tag("slow")
 class FirstLongPauseTest {
     @Test
     @ExpectedToFail(

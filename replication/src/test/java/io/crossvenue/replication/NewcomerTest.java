@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -14,6 +15,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One shard begins on routers 0, 1 and 2 of five, and router 0 leads. The referee objects to any entry that is lost. */
+@Tag("slow")
 class NewcomerTest {
     private static final List<Integer> MOVED = List.of(0, 1, 3);
     private static final List<Integer> GROWN = List.of(0, 1, 2, 3, 4);

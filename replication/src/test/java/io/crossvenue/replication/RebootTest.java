@@ -8,11 +8,13 @@ import io.crossvenue.virtual.Storage;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Router 2 of three is away, and router 1 reboots. The referee objects to any entry that is lost. */
+@Tag("slow")
 class RebootTest {
     private Cluster cluster = running(1, Cluster.SMALL);
 

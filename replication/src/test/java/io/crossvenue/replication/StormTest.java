@@ -13,6 +13,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.slf4j.LoggerFactory;
 
@@ -21,6 +22,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>{@code -DfuzzRounds=300000} likewise lengthens the fuzzing of the parsers.
  */
+@Tag("slow")
 class StormTest {
     private static final String[] REACHED_BY_ALL = Stream.of(
                     ReplicationEvent.TORN_TAIL_CUT,

@@ -13,6 +13,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -21,6 +22,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.MultipleFailuresError;
 
 /** Three founders are replaced by three added routers, and are then restored from before that. */
+@Tag("slow")
 class TwoHistoriesTest {
     private static final List<Integer> FOUNDERS = List.of(0, 1, 2);
     private static final List<Integer> ADDED = List.of(3, 4, 5);

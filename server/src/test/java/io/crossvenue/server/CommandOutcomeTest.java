@@ -15,6 +15,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,6 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A command reaches the right router, dates its change, and says only what it knows of the outcome. */
 @Timeout(120)
+@Tag("slow")
 class CommandOutcomeTest {
     private static final String DOUBT = "may have been saved";
     private static final String ORDER = "{\"orderId\":\"A\",\"status\":\"cancelled\"}";

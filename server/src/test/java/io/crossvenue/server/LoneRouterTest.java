@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -33,6 +34,7 @@ import org.slf4j.LoggerFactory;
 
 /** One router of three, with TLS, whose peers and venue never answer. */
 @Timeout(120)
+@Tag("slow")
 class LoneRouterTest {
     private final List<ServerSocket> silent = new ArrayList<>();
 

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,6 +24,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Records that are wrong in one way each, against a fixed export. {@link DeskCommandsTest} uses a real one. */
+@Tag("slow")
 class ReconcileTest {
     /** The desk bought YES where alder lists NO, and heard of it 13 s late. Two fills were corrected since. */
     private static final String EXPORT = """

@@ -8,8 +8,10 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
 class VenueFeedTest {
     @Test
     void aSubscriberGetsASnapshotThenChangesWithTheDesksOrdersMixedIn() {

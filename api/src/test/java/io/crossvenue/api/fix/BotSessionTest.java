@@ -7,11 +7,13 @@ import io.crossvenue.api.CutOff;
 import io.crossvenue.core.Refusal;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Mass cancels and leases in the cases that a healthy cluster seldom shows. */
+@Tag("slow")
 class BotSessionTest {
     private final Bench bench = new Bench();
     private final LedgerFront cluster = bench.cluster;

@@ -16,8 +16,10 @@ import io.crossvenue.core.order.Stop;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
 class CorrectionReportsTest {
     private static final int[] SHOWN = {150, 17, 19, 39, 32, 31, 14, 151, 6};
 

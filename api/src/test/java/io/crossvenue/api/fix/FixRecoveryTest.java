@@ -16,10 +16,12 @@ import io.crossvenue.core.order.TimeInForce;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
+@Tag("slow")
 class FixRecoveryTest {
     private final Bench bench = new Bench();
     private final LedgerFront cluster = bench.cluster;

@@ -25,10 +25,12 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** {@code -Dfix.seeds=N} runs longer. Whatever the acceptor says must also pass the dictionary, as in every test. */
+@Tag("slow")
 class FuzzTest {
     private static final List<String> MESSAGES = List.of(
             "D 11=a|" + BUY_100,

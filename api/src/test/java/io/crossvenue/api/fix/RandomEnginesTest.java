@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -14,6 +15,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * Two engines of one trader, with coarse clocks that are set back and forth, reconnect at random. Their messages and the
  * routers' calls are lost and held up. {@code -Dseeds=N} runs more.
  */
+@Tag("slow")
 class RandomEnginesTest {
     private static final int STEPS = 200;
 

@@ -25,12 +25,14 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A trader who keeps its sequence numbers from one connection to the next, and knows nothing of cursors. */
+@Tag("slow")
 class StockEngineTest {
     private static final String LOGON = "98=0|108=30|554=alice-key-for-tests";
 

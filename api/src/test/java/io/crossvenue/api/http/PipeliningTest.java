@@ -25,6 +25,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,6 +33,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Clients that send requests without waiting for answers, and perhaps never read any. */
 @Timeout(60)
+@Tag("slow")
 class PipeliningTest {
     private static final Duration FOR_EVER = Duration.ofHours(1);
     private static final String DOCUMENT = "GET /v1/openapi.json HTTP/1.1\r\nHost: a\r\n\r\n";

@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -24,6 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Connections on which a client keeps asking whether the router is ready. */
 @Timeout(60)
+@Tag("slow")
 class ProbesTest {
     private static final String PROBE = "GET /v1/ready HTTP/1.1\r\nHost: a\r\n\r\n";
     private static final String SIGNED = " HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer " + ALICE + "\r\n";

@@ -12,10 +12,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
+@Tag("slow")
 class DeskHistoryTest {
     private static final DeskChange ON = new DeskChange.SetKill(Kill.DESK, true);
     private static final DeskChange OFF = new DeskChange.SetKill(Kill.DESK, false);

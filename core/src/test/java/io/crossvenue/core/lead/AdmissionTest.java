@@ -20,9 +20,11 @@ import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** What a leader refuses for want of capacity. */
+@Tag("slow")
 class AdmissionTest {
     private final TestShard shard = new TestShard(Finality.ORDERED);
 

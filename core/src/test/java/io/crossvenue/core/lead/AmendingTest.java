@@ -35,12 +35,14 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An amendment costs an order only the children that it must. */
+@Tag("slow")
 class AmendingTest {
     private TestShard shard = new TestShard(Finality.ORDERED);
 

@@ -22,6 +22,7 @@ import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -29,6 +30,7 @@ import org.junit.jupiter.api.Test;
  * exactly that, whatever colleagues, late reports, lagging feeds and slow or busy venues do. Sizes come in lots of 100 and
  * net prices differ by half a cent, so every gain exceeds a colleague's loss.
  */
+@Tag("slow")
 class BestSplitTest {
     private static final int LOT = 100;
     private static final int WARM_UP_ORDERS = 10;

@@ -27,9 +27,11 @@ import io.crossvenue.core.venue.VenueOrder;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** No order wears out, or needs an operator, because the market was unkind. */
+@Tag("slow")
 class LongLifeTest {
     private final TestShard shard = new TestShard(Finality.ORDERED);
 

@@ -23,11 +23,13 @@ import io.crossvenue.core.venue.VenueOrder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** At 0.82 the fee is a cent each for a fill of up to 19. For one of 20 it breaks a limit of 0.8097. */
+@Tag("slow")
 class RoundedFeeTest {
     private final TestShard shard = new TestShard(
             new VenueTerms("A", Finality.ORDERED, 100, 3_000, 0, Fees.quadratic(69_500, Rounding.HALF_UP)),

@@ -19,11 +19,13 @@ import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.venue.VenueOrder;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The messages that a standing book costs each second have a bound, so the rest of the leader's time is left to new orders. */
+@Tag("slow")
 class StandingCrowdTest {
     private final TestShard shard =
             new TestShard(new VenueTerms("A", Finality.ORDERED, 100, 1_000_000, 0, Fees.FREE), Outcome.YES);

@@ -40,9 +40,11 @@ import io.crossvenue.core.venue.VenueReport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Indexes give what a scan would, and a job on many orders is done in slices. */
+@Tag("slow")
 class StandingStateTest {
     private static final int MANY = 4 * SlicedJobs.STEPS_PER_SLICE;
     private static final int CROWD = 3 * MANY;

@@ -20,11 +20,13 @@ import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import java.util.zip.CRC32;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Whatever an operator gave a child, and in whatever order its venue is heard, the venue's size and money stand. */
+@Tag("slow")
 class CorrectionOrderingsTest {
     private static final String CHILD = "X001-1";
     private static final Execution FIRST = venues(1, 4_000, 30, 510_001);

@@ -33,9 +33,12 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The planner and the worst-fill rule against searches that try everything. */
+@Tag("slow")
+@net.jqwik.api.Tag("slow")
 class PlannerTest {
     @Property(seed = "2", tries = 1_500)
     void aChildIsAdmittedExactlyWhenNoPieceOfItCouldBreakTheLimit(@ForAll long seed) {

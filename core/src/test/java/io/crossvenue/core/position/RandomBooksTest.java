@@ -16,10 +16,12 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.assertj.core.data.Offset;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Compares a ledger's positions, costs and statements with {@link PlainBooks}, and rereads every finished span after each step. */
+@Tag("slow")
 class RandomBooksTest {
     private static final String ALL = "";
     private static final Offset<Double> ROUNDING = within(0.0002);

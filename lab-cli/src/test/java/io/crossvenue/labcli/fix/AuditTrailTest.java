@@ -12,11 +12,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 @Timeout(120)
+@Tag("slow")
 class AuditTrailTest {
     private static final String UNUSED_KEY = "q8ZfK2mXw7Lp4vT9'cB1nY6hJ3dS5gA0e,RuIoK2mXw7Lp4vT9cB1nY6hJ3dS5gA0eRuIo";
 

@@ -3,10 +3,12 @@ package io.crossvenue.labcli.fix;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.labcli.TestCluster;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** A stock QuickFIX/J writes ISO-8859-1. */
+@Tag("slow")
 class CharsetTest {
     @RegisterExtension
     static final TestCluster CLUSTER = new TestCluster();

@@ -7,11 +7,13 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
 /** QuickFIX/J replays what a router left unanswered, and every order has its outcome long before it is stale. */
+@Tag("slow")
 class CutOffRouterTest {
     private static final String TERMS = "|55=C0|54=1|40=2|44=0.05|59=1|38=";
 

@@ -7,12 +7,14 @@ import io.crossvenue.labcli.TestCluster;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** An auditor's stock engine and WebSocket, on two shards whose leader is killed. The venue's record is the judge. */
 @Timeout(180)
+@Tag("slow")
 class DropCopyTest {
     @RegisterExtension
     static final TestCluster CLUSTER = new TestCluster("cluster.shards=2");

@@ -9,12 +9,14 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import quickfix.ConfigError;
 
 /** QuickFIX/J with its file store, through restarts of the engine and of every router. It never asks for a status. */
+@Tag("slow")
 class FileStoreTest {
     private static final List<String> SETTINGS = List.of("", "EnableNextExpectedMsgSeqNum=Y", "ResetOnLogon=Y");
     /** The engine with this setting throws away what it stored while it was disconnected. */

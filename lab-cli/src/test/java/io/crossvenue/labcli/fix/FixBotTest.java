@@ -13,10 +13,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** A stock engine's mass cancel and lease, on two shards whose leader is killed. The venues' records are the judge. */
+@Tag("slow")
 class FixBotTest {
     @RegisterExtension
     static final TestCluster CLUSTER = new TestCluster("cluster.shards=2");

@@ -20,6 +20,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
@@ -33,6 +34,7 @@ import quickfix.SessionSettings;
 import quickfix.SocketInitiator;
 
 /** QuickFIX/J with the manual's settings and its loop over the routers. */
+@Tag("slow")
 class FrozenRouterTest {
     @RegisterExtension
     static final TestCluster cluster = new TestCluster();

@@ -6,10 +6,12 @@ import io.crossvenue.router.front.Front;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Router 0 holds only shard 0, and asks whether its FIX sessions would be better off elsewhere. */
+@Tag("slow")
 class BetterRouterTest {
     private final Routers routers = Routers.spread(1, 2, 5);
     private final Routers.Node asker = routers.nodes.get(0);

@@ -11,10 +11,12 @@ import io.crossvenue.core.order.OrderOptions;
 import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A bot that does as the manual says, on three routers with two shards, while one router at a time has a drawn fault. */
+@Tag("slow")
 class BotUnderFaultsTest {
     private static final int TTL_MILLIS = Lease.TTL_MILLIS_MIN;
     private static final Lease LEASE = new Lease(new Lease.Id("ann", "bot"), TTL_MILLIS);

@@ -31,9 +31,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Cancels that name no {@code orderId}, on real routers. What rests at the venue is the judge. */
+@Tag("slow")
 class CancelAllTest {
     private static final OrderSelection ALL = OrderSelection.allOf(ANN.name());
 

@@ -6,6 +6,7 @@ import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.lead.ShardHealth;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.venue.config.VenueEvent;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -13,6 +14,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Somebody cancels a child on the venue's own site, and the desk trades on. A pull beside a working leader still stops it. */
+@Tag("slow")
 class CancelByHandTest {
     @ParameterizedTest
     @CsvSource({"ORDERED, nothing", "ORDERED, failover", "DEADLINE, failover", "ORDERED, cut", "DEADLINE, cut"})

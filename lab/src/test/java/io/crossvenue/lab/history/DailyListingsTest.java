@@ -18,9 +18,11 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Each day lists new contracts, gives a trader a position in each, and resolves them. The routers must retire them by themselves. */
+@Tag("slow")
 public class DailyListingsTest {
     private static final int RETENTION_DAYS = 7;
 

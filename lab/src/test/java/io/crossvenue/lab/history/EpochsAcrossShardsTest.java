@@ -12,9 +12,11 @@ import io.crossvenue.core.order.TokenRange;
 import io.crossvenue.core.session.FixSession;
 import io.crossvenue.core.session.SessionEpoch;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Only shard 0 hears a Logon, and yet every shard must keep the earlier connection's orders out. */
+@Tag("slow")
 class EpochsAcrossShardsTest {
     private static final FixSession.Id ENGINE = new FixSession.Id("ann", "engine");
     private static final String ON_SHARD_1 = OrderIds.shardOfContract("C0", 2) == 1 ? "C0" : Routers.onAnotherShard(2);

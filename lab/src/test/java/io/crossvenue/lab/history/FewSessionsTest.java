@@ -28,12 +28,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Four shards at a venue that gives the account three sessions, which the desk has not been told. */
+@Tag("slow")
 class FewSessionsTest {
     @ParameterizedTest
     @CsvSource({"1, 4", "2, 4", "3, 4", "4, 6", "5, 6"})

@@ -33,12 +33,14 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An order that has left memory is still the same order, whoever is asked and whatever happened to the disks. */
+@Tag("slow")
 class FinishedOrdersTest {
     private final List<Order> traded = new ArrayList<>();
     private Routers routers;

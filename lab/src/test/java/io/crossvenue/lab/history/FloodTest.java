@@ -27,8 +27,10 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
 class FloodTest {
     private static final String FLOODED =
             "FLOODED: shard 0 has more new orders than it can take, and you have had your share";

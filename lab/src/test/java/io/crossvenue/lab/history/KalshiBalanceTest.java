@@ -8,9 +8,11 @@ import io.crossvenue.router.front.Front;
 import io.crossvenue.venue.config.SettingsChange;
 import io.crossvenue.venue.config.VenueEvent;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Kalshi answers one read of the balance a second, which all of the account's sessions share. */
+@Tag("slow")
 class KalshiBalanceTest {
     private final Routers routers = Routers.onKalshi(1, Map.of("protocol", "kalshi", "cash", "100"));
 

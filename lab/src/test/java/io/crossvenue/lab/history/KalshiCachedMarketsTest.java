@@ -10,10 +10,12 @@ import io.crossvenue.venue.config.SettingsChange;
 import io.crossvenue.venue.config.VenueEvent;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Kalshi's reads of markets trail its stream. */
+@Tag("slow")
 class KalshiCachedMarketsTest {
     private final Routers routers = Routers.onKalshi(1, Map.of("protocol", "kalshi"));
 

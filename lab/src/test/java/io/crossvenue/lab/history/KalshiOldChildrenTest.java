@@ -19,11 +19,13 @@ import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Kalshi lists ended orders by when they were made, so its lists lack an old child that has just ended. */
+@Tag("slow")
 class KalshiOldChildrenTest {
     private static final int READS_PER_SEC = 30;
 

@@ -12,8 +12,10 @@ import io.crossvenue.core.order.Outcome;
 import io.crossvenue.router.front.Front;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
 class LargeDeskTest {
     /** With these titles they take 18 MB, which is more than a log entry can hold. */
     private static final int CONTRACTS = 20_000;

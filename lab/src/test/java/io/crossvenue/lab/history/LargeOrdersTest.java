@@ -19,9 +19,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Orders with long histories, which together are far more than one page should hold. */
+@Tag("slow")
 class LargeOrdersTest {
     private static final int ORDERS = 70;
     private static final int FILLS = 2_000;

@@ -23,12 +23,14 @@ import io.crossvenue.venue.config.VenueSettings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A bot with the shortest lease, on real routers. What rests at the venue is the judge. */
+@Tag("slow")
 class LeaseTest {
     private static final int TTL_MILLIS = Lease.TTL_MILLIS_MIN;
     private static final Lease LEASE = new Lease(new Lease.Id("ann", "bot"), TTL_MILLIS);

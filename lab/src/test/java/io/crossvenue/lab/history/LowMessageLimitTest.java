@@ -10,9 +10,11 @@ import io.crossvenue.core.money.FeeSchedule;
 import io.crossvenue.core.money.Rounding;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
+@Tag("slow")
 class LowMessageLimitTest {
     private static final FeeSchedule FREE = new FeeSchedule(FeeRates.FREE, FeeRates.FREE, 1, Rounding.UP);
 

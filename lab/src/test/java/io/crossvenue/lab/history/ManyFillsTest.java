@@ -22,11 +22,13 @@ import java.math.BigDecimal;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** A child gets more fills, unheard, than its venue's connection could carry in one answer. */
+@Tag("slow")
 class ManyFillsTest {
     private static final int FILLS = 45_000;
 

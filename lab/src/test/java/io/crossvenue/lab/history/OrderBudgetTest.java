@@ -26,11 +26,13 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The routers' heaps have room for some dozens of orders. */
+@Tag("slow")
 class OrderBudgetTest {
     private final Routers routers = Routers.trading(1);
 

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.venue.config.VenueEvent;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Some routers cannot log on to alder. All of them can to birch. */
+@Tag("slow")
 class OrderPortTest {
     private final List<FaultyAdapter> adapters = List.of(new FaultyAdapter(), new FaultyAdapter(), new FaultyAdapter());
     private final Routers routers = Routers.withBirch(1, 1, adapters::get);

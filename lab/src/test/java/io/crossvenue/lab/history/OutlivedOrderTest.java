@@ -13,9 +13,11 @@ import io.crossvenue.venue.config.VenueEvent;
 import io.crossvenue.virtual.Storage;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A child that outlives its order's retention is no sign of lost history. */
+@Tag("slow")
 class OutlivedOrderTest {
     private static final long RETENTION_MILLIS = 65_000;
     private static final long REMOVED_AFTER_MILLIS = 95_000;

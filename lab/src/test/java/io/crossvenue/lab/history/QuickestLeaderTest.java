@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crossvenue.core.order.Note;
 import io.crossvenue.platform.LinkQuality;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@Tag("slow")
 class QuickestLeaderTest {
     private Routers routers = Routers.trading(1);
     private Routers.Node first = routers.leader();

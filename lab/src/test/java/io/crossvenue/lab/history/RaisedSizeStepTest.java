@@ -17,11 +17,13 @@ import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Alder fills fractions, although the desk says, or comes to say, that it trades whole contracts. */
+@Tag("slow")
 class RaisedSizeStepTest {
     private final Routers routers = Routers.trading(1);
 

@@ -18,10 +18,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletionException;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rereads every finished day of real routers after each booking, result, retirement, failover and change of retention. */
+@Tag("slow")
 class RandomDaysTest {
     private static final long SHORT_RETENTION_MILLIS = 20_000;
     private static final int CASH_COLUMN = 8;

@@ -21,8 +21,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
 class RelistingRaceTest {
     /** It rests, since nobody bids. Were the venue's C0 our NO, it would buy there at once. */
     private static final Terms SELL = new Terms(Side.SELL, Outcome.YES, 10_00, 4_000, TimeInForce.GTC, 0);

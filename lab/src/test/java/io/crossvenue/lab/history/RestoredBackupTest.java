@@ -28,12 +28,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The venue remembers what a restored cluster has forgotten, and so keeps it from trading again. */
+@Tag("slow")
 class RestoredBackupTest {
     private Routers routers = Routers.trading(1);
     private List<Storage.Image> backups;

@@ -18,11 +18,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a client finds on coming back, after its own absence or its router's. */
+@Tag("slow")
 class ReturningClientsTest {
     private static final Terms RESTING = new Terms(Side.BUY, Outcome.YES, 100_00, 1_000, TimeInForce.GTC, 0);
 

@@ -11,9 +11,11 @@ import io.crossvenue.venue.config.VenueSettings;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Four shards share a venue that takes 100 messages a second. */
+@Tag("slow")
 class SharedLimitsTest {
     private static final int LIMIT = 100;
 

@@ -13,11 +13,13 @@ import io.crossvenue.virtual.DiskTables;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
 
 /** The archives are on sound volumes, since one that cannot be written ends its process, which is then only a crash. */
+@Tag("slow")
 class SickDisksTest {
     private final Routers routers = new Routers(
             1,

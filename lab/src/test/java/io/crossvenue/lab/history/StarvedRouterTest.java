@@ -6,11 +6,13 @@ import io.crossvenue.replication.ReplicationEvent;
 import io.crossvenue.virtual.Delay;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** A router whose threads get a turn only now and then. All times here are the simulator's. */
+@Tag("slow")
 class StarvedRouterTest {
     private final Routers routers = Routers.trading(1);
 

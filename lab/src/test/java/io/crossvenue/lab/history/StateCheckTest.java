@@ -19,11 +19,13 @@ import io.crossvenue.router.shard.replica.Shard;
 import java.lang.reflect.Field;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A command that one ledger applies behind the log's back stands for a bug, or for a fault in that machine's memory. */
+@Tag("slow")
 class StateCheckTest {
     private final Routers routers = Routers.trading(1);
 

@@ -25,12 +25,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Three shards on nine routers, so that each shard can lose its routers alone. Ann has an order on each. */
+@Tag("slow")
 class StopWithoutShard0Test {
     private static final Kill ANNS_SWITCH = new Kill(Kill.Scope.TRADER, ANN.name());
     private static final DeskChange KILL = new DeskChange.SetKill(ANNS_SWITCH, true);

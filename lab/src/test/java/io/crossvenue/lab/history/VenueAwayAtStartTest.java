@@ -30,12 +30,14 @@ import io.crossvenue.virtual.Storage;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every router starts with no witness while alder is away, and birch is there. */
+@Tag("slow")
 class VenueAwayAtStartTest {
     private static final int SHARDS = 2;
     private static final String OTHER = Routers.onAnotherShard(SHARDS);

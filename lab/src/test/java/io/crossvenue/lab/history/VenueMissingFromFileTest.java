@@ -13,10 +13,12 @@ import io.crossvenue.virtual.Storage;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An order has traded at birch since the backup, and the routers are restored with a file that has only alder. */
+@Tag("slow")
 class VenueMissingFromFileTest {
     private Routers routers;
 

@@ -7,9 +7,11 @@ import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.venue.config.VenueEvent;
 import io.crossvenue.virtual.Storage;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@Tag("slow")
 class WaiverAcrossShardsTest {
     private final Routers routers = Routers.spread(1, 2, 5);
 

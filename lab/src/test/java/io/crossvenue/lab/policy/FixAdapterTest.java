@@ -20,11 +20,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.ThrowingConsumer;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The built-in adapter keeps the contract against a simulated venue, and faulty ones do not. */
+@Tag("slow")
 class FixAdapterTest extends AdapterContract {
 
     @TempDir

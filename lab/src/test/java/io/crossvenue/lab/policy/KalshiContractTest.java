@@ -7,9 +7,11 @@ import io.crossvenue.venuekalshi.KalshiAdapter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The Kalshi adapter keeps the contract against a simulated venue that speaks its protocol. */
+@Tag("slow")
 class KalshiContractTest extends AdapterContract {
     @TempDir
     Path folder;

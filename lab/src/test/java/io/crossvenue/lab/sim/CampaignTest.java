@@ -2,20 +2,13 @@ package io.crossvenue.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crossvenue.lab.policy.Policy;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.function.LongPredicate;
-import java.util.stream.Collectors;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
+@Tag("slow")
 class CampaignTest {
     /**
      * An operator would settle a child that a fault of ours has left stuck, Kalshi's protocol overrides a venue's other
@@ -74,63 +67,14 @@ class CampaignTest {
 
     @Test
     void everyPromiseHoldsUnderEverySeedsFaults() throws InterruptedException {
-        long lastSeed = lastSeed(
+        long lastSeed = Campaigns.lastSeed(
                 1,
                 SEEDS_WITHOUT_OPERATOR,
                 seed -> !HastyOperator.attends(seed)
                         && !Hardships.speaksKalshi(seed)
-                        && !drawsASpecialCase(seed)
+                        && !Campaigns.drawsASpecialCase(seed)
                         && !Hardships.Kind.CLOSES_AMONG_BUSTS.isDrawnBy(seed));
 
-        assertThat(passes(1, lastSeed).neverReached()).isSubsetOf(RARER);
-    }
-
-    /**
-     * This is not one of a seed's draws, because it turns away the orders that would otherwise wait out an outage. Each time
-     * gets 30 seeds, and those that speak Kalshi's protocol or draw a special case come on top.
-     */
-    @ParameterizedTest
-    @CsvSource({"5, 1", "50, 31", "500, 61", "10000, 91"})
-    void everyPromiseHoldsWhenOrdersHaveATimeToEnterBy(int withinMs, long firstSeed) throws InterruptedException {
-        passes(
-                firstSeed,
-                lastSeed(firstSeed, 30, seed -> !Hardships.speaksKalshi(seed) && !drawsASpecialCase(seed)),
-                "orders.enterWithinMs=" + withinMs);
-    }
-
-    /** These make fewer orders trade, or keep a shard down through the other faults, so their seeds come on top too. */
-    private static boolean drawsASpecialCase(long seed) {
-        return SickDisks.isDrawnBy(seed)
-                || Stream.of(
-                                Hardships.Kind.CLOSES_AMONG_MIXED_STEPS,
-                                Hardships.Kind.MANY_CHILDREN,
-                                Hardships.Kind.CHILDREN_LEFT_TO_AN_OPERATOR,
-                                Hardships.Kind.LITTLE_CASH_AND_LOST_ACKS)
-                        .anyMatch(kind -> kind.isDrawnBy(seed));
-    }
-
-    /** Where a range of seeds must end in order to have so many that count. */
-    private static long lastSeed(long firstSeed, int wanted, LongPredicate counts) {
-        return LongStream.iterate(firstSeed, seed -> seed + 1)
-                .filter(counts)
-                .skip(wanted - 1L)
-                .findFirst()
-                .orElseThrow();
-    }
-
-    private Coverage passes(long firstSeed, long lastSeed, String... sets) throws InterruptedException {
-        String options = Arrays.stream(sets).map(set -> " --set " + set).collect(Collectors.joining());
-        List<String> failures = new ArrayList<>();
-        Campaign campaign = new Campaign(Runs.campaign(sets), Policy.STANDARD, (seed, verdict) -> {
-            if (!verdict.clean()) {
-                failures.add("./crossvenue sim scenarios/campaign.yaml --seeds " + seed + ".." + seed + options + ": "
-                        + verdict.report().violations());
-            }
-        });
-        Coverage coverage = campaign.run(
-                firstSeed, lastSeed, Math.min(8, Runtime.getRuntime().availableProcessors()), folder);
-
-        assertThat(failures).isEmpty();
-        return coverage;
+        assertThat(Campaigns.passes(folder, 1, lastSeed).neverReached()).isSubsetOf(RARER);
     }
 }

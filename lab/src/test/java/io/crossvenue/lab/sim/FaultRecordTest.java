@@ -11,12 +11,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Router 0 gets a new machine, and its old one runs for a while. */
+@Tag("slow")
 class FaultRecordTest {
     private final World world = new World(1);
     private final Scenario scenario = Runs.campaign();

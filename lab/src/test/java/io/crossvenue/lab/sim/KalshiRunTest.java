@@ -12,10 +12,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Simulated runs in which alder and cedar speak Kalshi's protocol to the real adapter. */
+@Tag("slow")
 class KalshiRunTest {
     @TempDir
     Path folder;

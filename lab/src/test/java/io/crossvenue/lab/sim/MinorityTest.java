@@ -9,10 +9,12 @@ import io.crossvenue.lab.scenario.Scenario;
 import io.crossvenue.lab.scenario.ScenarioFile;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@Tag("slow")
 class MinorityTest {
     /** The scenario's own routers and events, with a small desk. */
     @ParameterizedTest

@@ -6,10 +6,12 @@ import io.crossvenue.lab.policy.Policy;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Campaign seeds that have shown a bug. A change of timing can make one pass by another course, so each needs a scripted test too. */
+@Tag("slow")
 class OpenSeedsTest {
     @TempDir
     private Path folder;

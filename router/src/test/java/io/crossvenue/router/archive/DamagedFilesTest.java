@@ -19,6 +19,7 @@ import java.util.SplittableRandom;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.rocksdb.FlushOptions;
@@ -29,6 +30,7 @@ import org.rocksdb.RocksDBException;
  * Edited copies of real files, as they are just after RocksDB has switched logs: orders 1 to 100 are in sorted files, 101
  * to 200 in the old log and 201 to 300 in the new. Each copy must open as a prefix of the orders, or be called damaged.
  */
+@Tag("slow")
 class DamagedFilesTest {
     private static final int BLOCK_BYTES = 32 << 10;
     private static final int HEADER_BYTES = 7;

@@ -19,10 +19,12 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The sieve against a plain filter over the same orders. */
+@Tag("slow")
 class OrderSieveTest {
     @TempDir
     Path folder;

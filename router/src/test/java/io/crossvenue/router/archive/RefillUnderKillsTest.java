@@ -7,10 +7,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** All archives but one have accepted a gap. They are refilled from that one, while any of them is killed and restarted. */
+@Tag("slow")
 class RefillUnderKillsTest {
     private static final int GAP_ENDS = 3_000;
     private static final int LAST = 4_000;

@@ -4,11 +4,13 @@ import static io.crossvenue.core.Time.MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Neither new orders nor venues' reports starve the other. TLS hands a read over in parts of 16 KB. */
+@Tag("slow")
 class LateReportsTest {
     private static final int PEAK_PER_SEC = 667;
     private static final int SECONDS = 30;

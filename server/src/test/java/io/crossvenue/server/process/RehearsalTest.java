@@ -3,9 +3,11 @@ package io.crossvenue.server.process;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.router.rehearsal.Rehearsal;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** It is here because this module, like a router, has the built-in adapter on its class path. */
+@Tag("slow")
 class RehearsalTest {
     @Test
     void everyOrderEndsAndManyTradeThroughSixTakeovers() {
