@@ -85,6 +85,7 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [Holes in the archive](archive-holes.md)
 - [Encoding log entries and calls](encoding.md)
 - [Where finished orders go](finished-orders.md)
+- [Format 7: the stored fields of 0.7.0, added before their features](format-7.md)
 - [Going back to 0.3.0 forgets this release's children](going-back-to-an-earlier-release.md)
 - [The ledger's table of orders](order-table.md)
 - [Sizes in hundredths of a contract](sizes-in-hundredths.md)

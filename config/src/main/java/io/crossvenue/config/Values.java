@@ -22,12 +22,16 @@ final class Values {
 
     /** {@code half-up} is {@code HALF_UP}. */
     static <E extends Enum<E>> E choice(String key, String word, Class<E> type) {
-        List<String> words = Stream.of(type.getEnumConstants())
+        return choice(key, word, List.of(type.getEnumConstants()));
+    }
+
+    static <E extends Enum<E>> E choice(String key, String word, List<E> offered) {
+        List<String> words = offered.stream()
                 .map(constant -> constant.name().toLowerCase(Locale.ROOT).replace('_', '-'))
                 .toList();
         int index = words.indexOf(word.toLowerCase(Locale.ROOT));
         Refusal.require(index >= 0, key + " must be one of " + String.join(", ", words) + ", not '" + word + "'");
-        return type.getEnumConstants()[index];
+        return offered.get(index);
     }
 
     static void distinct(String key, Stream<?> values) {

@@ -3,6 +3,7 @@ package io.crossvenue.api.http;
 import io.crossvenue.api.http.Problem.HttpCode;
 import io.crossvenue.api.json.DeskJson;
 import io.crossvenue.api.json.JsonFields;
+import io.crossvenue.api.json.Words;
 import io.crossvenue.config.DeskCsv;
 import io.crossvenue.config.Keys;
 import io.crossvenue.core.Refusal;
@@ -50,7 +51,7 @@ final class TraderCalls {
                 ? new Trader(call.path("trader"), Role.TRADER, List.of(), Limits.UNSET)
                 : old.withKeyHashes(List.of());
         if (body.has("role")) {
-            trader = trader.with(body.choice("role", Role.class));
+            trader = trader.with(Words.choice("role", body.text("role"), Role.OFFERED));
         }
         if (body.has("payForSpeed")) {
             trader = trader.withPayForSpeed(body.limit("payForSpeed"));

@@ -34,12 +34,19 @@ public final class Words {
 
     /** The constant spelled so. A {@link Refusal} names the field otherwise. */
     public static <E extends Enum<E>> E choice(String field, String word, Class<E> type) {
-        List<String> spellings = SPELLINGS.get(type);
+        return type.getEnumConstants()[placeOf(field, word, SPELLINGS.get(type))];
+    }
+
+    public static <E extends Enum<E>> E choice(String field, String word, List<E> offered) {
+        return offered.get(placeOf(field, word, offered.stream().map(Words::of).toList()));
+    }
+
+    private static int placeOf(String field, String word, List<String> spellings) {
         int index = spellings.indexOf(word);
         if (index < 0) {
             throw invalid(field + " must be one of " + String.join(", ", spellings) + ", not " + quoted(word));
         }
-        return type.getEnumConstants()[index];
+        return index;
     }
 
     public static String time(long micros) {

@@ -37,6 +37,14 @@ class BadInputTest {
     }
 
     @Test
+    void onlyAnOfferedRoleCanBeGiven() throws IOException {
+        assertProblem(
+                SERVER.call("PUT", "/v1/admin/traders/bob", ScriptedFront.OPERATOR, "{\"role\":\"broker\"}"),
+                400,
+                "role must be one of trader, operator, auditor, not");
+    }
+
+    @Test
     void noChangeIgnoresAQueryOrABody() throws IOException {
         json(SERVER.get("/v1/openapi.json", null))
                 .path("paths")

@@ -364,6 +364,8 @@ class FillExportTest {
                 ChangeDate.NONE,
                 0,
                 false,
+                null,
+                false,
                 null);
     }
 }

@@ -153,6 +153,8 @@ final class ScriptedFront implements Front {
                 ChangeDate.NONE,
                 0,
                 false,
+                null,
+                false,
                 null);
     }
 

@@ -83,6 +83,8 @@ public final class OrderSlices {
                 order.amendedAt(),
                 order.decidedAtMicros(),
                 order.inPositions(),
-                order.vagueDate());
+                order.vagueDate(),
+                order.forCustomer(),
+                order.released());
     }
 }

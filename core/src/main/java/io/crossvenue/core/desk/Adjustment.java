@@ -3,6 +3,8 @@ package io.crossvenue.core.desk;
 import io.crossvenue.core.Fingerprint;
 import io.crossvenue.core.Hundredths;
 import io.crossvenue.core.Refusal;
+import io.crossvenue.core.order.Holders;
+import java.util.Objects;
 
 /**
  * A trade that an operator books by hand: an opening position, one half of a transfer, or a repair. It is stored, with all
@@ -14,6 +16,7 @@ import io.crossvenue.core.Refusal;
  * @param by the operator
  * @param atMicros 0 until the desk has booked it
  * @param carried it gives a venue and a cost to size that an upgrade carried over, and so leaves the total as it is
+ * @param account the customer, if the trader is a broker; else empty
  */
 public record Adjustment(
         String id,
@@ -26,11 +29,31 @@ public record Adjustment(
         String note,
         String by,
         long atMicros,
-        boolean carried) {
+        boolean carried,
+        String account) {
     private static final int NOTE_LENGTH_MAX = 300;
 
     /** An undo's id is that of its adjustment with this ending, which no operator's id can have. So each is undone only once. */
     private static final String UNDO = "~undo";
+
+    public Adjustment {
+        account = Objects.requireNonNullElse(account, ""); // Releases up to 0.6.0 stored none.
+    }
+
+    public Adjustment(
+            String id,
+            String trader,
+            String contract,
+            String venue,
+            long size,
+            int price,
+            long feeMicros,
+            String note,
+            String by,
+            long atMicros,
+            boolean carried) {
+        this(id, trader, contract, venue, size, price, feeMicros, note, by, atMicros, carried, "");
+    }
 
     public Adjustment(
             String id,
@@ -58,7 +81,8 @@ public record Adjustment(
     public Adjustment undo(String operator) {
         Refusal.require(
                 !isUndo(), "an undo cannot be undone; to have the adjustment back, book it again under a new id");
-        return new Adjustment(undoId(), trader, contract, venue, -size, price, -feeMicros, "", operator, 0, carried);
+        return new Adjustment(
+                undoId(), trader, contract, venue, -size, price, -feeMicros, "", operator, 0, carried, account);
     }
 
     /** For a lost one whose id has gone to another. An undo stays the undo of its adjustment. */
@@ -91,11 +115,17 @@ public record Adjustment(
         return isUndo() ? id.substring(0, id.length() - UNDO.length()) : id;
     }
 
+    /** Whose position it changes. */
+    public String holder() {
+        return Holders.name(trader, account);
+    }
+
     public boolean sameTermsAs(Adjustment other) {
         return booked("", 0).equals(other.booked("", 0));
     }
 
     Adjustment booked(String operator, long micros) {
-        return new Adjustment(id, trader, contract, venue, size, price, feeMicros, note, operator, micros, carried);
+        return new Adjustment(
+                id, trader, contract, venue, size, price, feeMicros, note, operator, micros, carried, account);
     }
 }

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param event groups contracts; empty if it is in no group
  * @param closesAtMicros when its orders end; 0 if no time is set
  * @param confirmed those of its listings that an operator says are right, however far their prices are from the others'
+ * @param shard where it trades; null for the shard that its name hashes to, among those that the cluster was made with
  */
 public record Contract(
         String name,
@@ -29,7 +30,8 @@ public record Contract(
         Map<String, ListingTerms> terms,
         String event,
         long closesAtMicros,
-        List<Listing> confirmed) {
+        List<Listing> confirmed,
+        @Nullable Integer shard) {
     public static final int TITLE_LENGTH_MAX = 300;
 
     public Contract {
@@ -40,7 +42,7 @@ public record Contract(
     }
 
     public Contract(String name, String title, List<Listing> listings) {
-        this(name, title, listings, Map.of(), "", 0, List.of());
+        this(name, title, listings, Map.of(), "", 0, List.of(), null);
     }
 
     /** Throws a {@link Refusal} unless it is valid as input. Stored data is never checked. */
@@ -67,21 +69,21 @@ public record Contract(
     public Contract withTerms(String venue, ListingTerms set) {
         Map<String, ListingTerms> all = new TreeMap<>(terms);
         all.compute(venue, (same, old) -> set.equals(ListingTerms.NONE) ? null : set);
-        return new Contract(name, title, listings, all, event, closesAtMicros, confirmed);
+        return new Contract(name, title, listings, all, event, closesAtMicros, confirmed, shard);
     }
 
     public Contract inEvent(String other) {
-        return new Contract(name, title, listings, terms, other, closesAtMicros, confirmed);
+        return new Contract(name, title, listings, terms, other, closesAtMicros, confirmed, shard);
     }
 
     public Contract closingAt(long micros) {
-        return new Contract(name, title, listings, terms, event, micros, confirmed);
+        return new Contract(name, title, listings, terms, event, micros, confirmed, shard);
     }
 
     public Contract confirming(Listing listing) {
         List<Listing> all =
                 Stream.concat(confirmed.stream(), Stream.of(listing)).distinct().toList();
-        return new Contract(name, title, listings, terms, event, closesAtMicros, all);
+        return new Contract(name, title, listings, terms, event, closesAtMicros, all, shard);
     }
 
     /** Terms stay with each symbol that stays, whichever outcome it stands for. A confirmation is of both. */
@@ -92,7 +94,7 @@ public record Contract(
         List<Listing> stillConfirmed = confirmed.stream()
                 .filter(listing -> listing.equals(relisted.on(listing.venue())))
                 .toList();
-        return new Contract(name, newTitle, newListings, kept, event, closesAtMicros, stillConfirmed);
+        return new Contract(name, newTitle, newListings, kept, event, closesAtMicros, stillConfirmed, shard);
     }
 
     /** Whether it has a symbol on one of these venues that its older version did not have there. */

@@ -92,7 +92,7 @@ public final class ContractEnds {
                 added.put(
                         name.contract(),
                         name.atMicros() == 0
-                                ? new Retired(name.contract(), atMicros, resolution(name.contract()))
+                                ? new Retired(name.contract(), atMicros, resolution(name.contract()), name.shard())
                                 : name);
             }
         }

@@ -1,5 +1,7 @@
 package io.crossvenue.core.desk;
 
+import java.util.List;
+
 /** What a key lets its owner do. */
 public enum Role {
     /** Sends orders, and sees only its own. */
@@ -7,5 +9,10 @@ public enum Role {
     /** Trades too, sees every order, and changes the desk. */
     OPERATOR,
     /** Reads all that an operator can, and changes and trades nothing. */
-    AUDITOR
+    AUDITOR,
+    /** A trader whose orders belong to its customers. */
+    BROKER;
+
+    /** Those that an operator or a file can give. */
+    public static final List<Role> OFFERED = List.of(TRADER, OPERATOR, AUDITOR);
 }

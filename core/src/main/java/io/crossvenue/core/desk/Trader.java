@@ -2,14 +2,26 @@ package io.crossvenue.core.desk;
 
 import io.crossvenue.core.order.OrderOptions;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Someone with a key.
  *
  * @param keyHashes SHA-256 of each valid key, in hex; with none, nobody can act as this trader
  * @param payForSpeed the price that applies to each of this trader's orders that gives none of its own
+ * @param loss null until a limit on its daily loss has been counted
  */
-public record Trader(String name, Role role, List<String> keyHashes, Limits limits, int payForSpeed) {
+public record Trader(
+        String name,
+        Role role,
+        List<String> keyHashes,
+        Limits limits,
+        int payForSpeed,
+        @Nullable LossCount loss) {
+    public Trader(String name, Role role, List<String> keyHashes, Limits limits, int payForSpeed) {
+        this(name, role, keyHashes, limits, payForSpeed, null);
+    }
+
     public Trader(String name, Role role, List<String> keyHashes, Limits limits) {
         this(name, role, keyHashes, limits, 0);
     }
@@ -29,22 +41,22 @@ public record Trader(String name, Role role, List<String> keyHashes, Limits limi
 
     /** Whether this trader may read every order and the whole desk. */
     public boolean seesAll() {
-        return role != Role.TRADER;
+        return role == Role.OPERATOR || role == Role.AUDITOR;
     }
 
     public Trader with(Role other) {
-        return new Trader(name, other, keyHashes, limits, payForSpeed);
+        return new Trader(name, other, keyHashes, limits, payForSpeed, loss);
     }
 
     public Trader with(Limits other) {
-        return new Trader(name, role, keyHashes, other, payForSpeed);
+        return new Trader(name, role, keyHashes, other, payForSpeed, loss);
     }
 
     public Trader withKeyHashes(List<String> other) {
-        return new Trader(name, role, other, limits, payForSpeed);
+        return new Trader(name, role, other, limits, payForSpeed, loss);
     }
 
     public Trader withPayForSpeed(int price) {
-        return new Trader(name, role, keyHashes, limits, price);
+        return new Trader(name, role, keyHashes, limits, price, loss);
     }
 }

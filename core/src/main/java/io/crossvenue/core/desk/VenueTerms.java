@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param logonName what the venue knows this cluster by. It never changes, because a venue finds a child only in the
  *     session that sent it, and ends an old leader's connection only for a logon to the same session.
  * @param sizeStep every child's size and every fill's is a multiple of this many hundredths of a contract
+ * @param retired it has left for good. Its row stays, so that its name stays taken.
  */
 public record VenueTerms(
         String name,
@@ -41,7 +42,9 @@ public record VenueTerms(
         List<AnnouncedFee> laterFees,
         SelfTrade selfTrade,
         String logonName,
-        @Hundredths long sizeStep) {
+        @Hundredths long sizeStep,
+        SelfTradeScope selfTradeScope,
+        boolean retired) {
     public static final String DEFAULT_LOGON_NAME = "CROSSVENUE";
 
     /** The old schedule stays in the checks for this long after a change, in case our clock runs ahead. */
@@ -60,6 +63,7 @@ public record VenueTerms(
         selfTrade = Objects.requireNonNullElse(selfTrade, SelfTrade.CANCEL_NEW);
         logonName = Objects.requireNonNullElse(logonName, DEFAULT_LOGON_NAME);
         sizeStep = sizeStep == 0 ? Sizes.ONE : sizeStep; // Releases up to 0.4.0 stored none.
+        selfTradeScope = Objects.requireNonNullElse(selfTradeScope, SelfTradeScope.DESK);
     }
 
     public VenueTerms(
@@ -76,7 +80,9 @@ public record VenueTerms(
                 List.of(),
                 SelfTrade.CANCEL_NEW,
                 DEFAULT_LOGON_NAME,
-                Sizes.ONE);
+                Sizes.ONE,
+                SelfTradeScope.DESK,
+                false);
     }
 
     /** Throws a {@link Refusal} unless it is valid as input. Stored data is never checked. */
@@ -232,7 +238,9 @@ public record VenueTerms(
                 draft.announced.stream().skip(1).toList(),
                 draft.selfTrade,
                 draft.logonName,
-                draft.sizeStep);
+                draft.sizeStep,
+                selfTradeScope,
+                retired);
     }
 
     /** The terms that can change. The record's own components are stored, so they cannot be regrouped. */

@@ -10,6 +10,7 @@ import io.crossvenue.core.order.Note;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.OrderStep;
+import io.crossvenue.core.order.Released;
 import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.Timeline;
@@ -21,7 +22,7 @@ public final class OrderFormat {
     /** The first byte of everything in the binary formats. Version 1 is CBOR. */
     public static final int VERSION = 2;
 
-    // The bits of an order's flags.
+    // The bits of an order's flags. They are written as a number, so the first seven take one byte.
     private static final int UNANSWERED = 1;
     private static final int TRIMMED = 2;
     private static final int ID_HASHES = 4;
@@ -29,6 +30,8 @@ public final class OrderFormat {
     private static final int DECIDED_AT = 16;
     private static final int IN_POSITIONS = 32;
     private static final int VAGUE_DATE = 64;
+    private static final int FOR_CUSTOMER = 128;
+    private static final int RELEASED = 256;
 
     private OrderFormat() {}
 
@@ -67,13 +70,15 @@ public final class OrderFormat {
         boolean dated = !order.amendedAt().equals(ChangeDate.NONE);
         boolean trimmed = !order.trimmed().equals(Trimmed.NONE);
         out.code(StoredCodes.STOP.of(order.stop()))
-                .code((order.unanswered() ? UNANSWERED : 0)
+                .number((order.unanswered() ? UNANSWERED : 0)
                         | (trimmed ? TRIMMED : 0)
                         | (order.trimmed().idHashes().isEmpty() ? 0 : ID_HASHES)
                         | (dated ? AMENDED_AT : 0)
                         | (order.decidedAtMicros() == 0 ? 0 : DECIDED_AT)
                         | (order.inPositions() ? IN_POSITIONS : 0)
-                        | (order.vagueDate() == null ? 0 : VAGUE_DATE));
+                        | (order.vagueDate() == null ? 0 : VAGUE_DATE)
+                        | (order.forCustomer() ? FOR_CUSTOMER : 0)
+                        | (order.released() == null ? 0 : RELEASED));
         out.number(order.childrenMax());
         out.code(StoredCodes.STATUS.of(order.status()));
         out.list(order.fills(), (to, fill) -> ChildFormat.fill(to, fill, order));
@@ -104,6 +109,9 @@ public final class OrderFormat {
         if (order.vagueDate() != null) {
             RequestFormat.date(out, order.vagueDate());
         }
+        if (order.released() != null) {
+            released(out, order.released(), base);
+        }
     }
 
     public static Order read(ByteReader in) {
@@ -118,10 +126,8 @@ public final class OrderFormat {
         List<Amendment> amendments = in.list(RequestFormat::amendment);
         Terms amending = in.optional(RequestFormat::terms);
         Stop stop = StoredCodes.STOP.readOptional(in);
-        int flags = in.code();
-        ByteReader.require(
-                flags <= (UNANSWERED | TRIMMED | ID_HASHES | AMENDED_AT | DECIDED_AT | IN_POSITIONS | VAGUE_DATE),
-                "an order has an unknown flag");
+        long flags = in.number();
+        ByteReader.require(flags >= 0 && flags < 2 * RELEASED, "an order has an unknown flag");
         return new Order(
                 id,
                 number,
@@ -153,7 +159,18 @@ public final class OrderFormat {
                 (flags & AMENDED_AT) == 0 ? ChangeDate.NONE : RequestFormat.date(in),
                 (flags & DECIDED_AT) == 0 ? 0 : in.time(base),
                 (flags & IN_POSITIONS) != 0,
-                (flags & VAGUE_DATE) == 0 ? null : RequestFormat.date(in));
+                (flags & VAGUE_DATE) == 0 ? null : RequestFormat.date(in),
+                (flags & FOR_CUSTOMER) != 0,
+                (flags & RELEASED) == 0 ? null : released(in, base));
+    }
+
+    private static void released(ByteWriter out, Released released, long base) {
+        out.size(released.size()).time(released.atMicros(), base);
+        out.time(released.triggeredAtMicros(), base).number(released.triggerPrice());
+    }
+
+    private static Released released(ByteReader in, long base) {
+        return new Released(in.size(), in.time(base), in.time(base), in.intNumber());
     }
 
     private static void trimmed(ByteWriter out, Trimmed trimmed) {

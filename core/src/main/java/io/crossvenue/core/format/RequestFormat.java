@@ -3,6 +3,7 @@ package io.crossvenue.core.format;
 import io.crossvenue.core.ChangeDate;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Arrival;
+import io.crossvenue.core.order.ExtraTerms;
 import io.crossvenue.core.order.FixOrigin;
 import io.crossvenue.core.order.Level;
 import io.crossvenue.core.order.MessageNumber;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The binary forms of what a trader asks for, and of the market that the request met. They are stored. */
 public final class RequestFormat {
-    // The bits of the options' flags.
+    // The bits of the options' flags. They are written as a number, so the first seven take one byte.
     private static final int POST_ONLY = 1;
     private static final int PAY_FOR_SPEED = 2;
     private static final int REDUCE_ONLY = 4;
@@ -23,6 +24,7 @@ public final class RequestFormat {
     private static final int FIX_LOGON = 16;
     private static final int FIX_FIRST_SENT = 32;
     private static final int FIX_NUMBER = 64;
+    private static final int EXTRA = 128;
 
     private RequestFormat() {}
 
@@ -109,14 +111,16 @@ public final class RequestFormat {
         FixOrigin.SessionLogon logon = fix == null ? null : fix.enteredBy();
         long firstSentMicros = fix == null ? 0 : fix.firstSentMicros();
         MessageNumber number = fix == null ? null : fix.number();
+        boolean hasExtra = !options.extra().equals(ExtraTerms.NONE);
         out.signed(options.workForMillis()).list(options.venues(), ByteWriter::text);
-        out.code((options.postOnly() ? POST_ONLY : 0)
+        out.number((options.postOnly() ? POST_ONLY : 0)
                 | (payForSpeed == null ? 0 : PAY_FOR_SPEED)
                 | (options.reduceOnly() ? REDUCE_ONLY : 0)
                 | (options.lease().isEmpty() ? 0 : LEASE)
                 | (logon == null ? 0 : FIX_LOGON)
                 | (firstSentMicros == 0 ? 0 : FIX_FIRST_SENT)
-                | (number == null ? 0 : FIX_NUMBER));
+                | (number == null ? 0 : FIX_NUMBER)
+                | (hasExtra ? EXTRA : 0));
         if (logon != null) {
             out.text(logon.senderCompId()).number(logon.number());
         }
@@ -133,15 +137,16 @@ public final class RequestFormat {
         if (!options.lease().isEmpty()) {
             out.text(options.lease());
         }
+        if (hasExtra) {
+            extra(out, options.extra());
+        }
     }
 
     private static OrderOptions options(ByteReader in) {
         int workForMillis = (int) in.signed();
         List<String> venues = in.list(ByteReader::name);
-        int flags = in.code();
-        ByteReader.require(
-                flags <= (POST_ONLY | PAY_FOR_SPEED | REDUCE_ONLY | LEASE | FIX_LOGON | FIX_FIRST_SENT | FIX_NUMBER),
-                "an order's options have an unknown flag");
+        long flags = in.number();
+        ByteReader.require(flags >= 0 && flags < 2 * EXTRA, "an order's options have an unknown flag");
         FixOrigin.SessionLogon logon =
                 (flags & FIX_LOGON) == 0 ? null : new FixOrigin.SessionLogon(in.name(), in.number());
         long firstSentMicros = (flags & FIX_FIRST_SENT) == 0 ? 0 : in.number();
@@ -156,7 +161,19 @@ public final class RequestFormat {
                 in.optional(from -> origin(from, logon, firstSentMicros, number)),
                 (flags & PAY_FOR_SPEED) == 0 ? null : in.intNumber(),
                 (flags & REDUCE_ONLY) != 0,
-                (flags & LEASE) == 0 ? "" : in.name());
+                (flags & LEASE) == 0 ? "" : in.name(),
+                (flags & EXTRA) == 0 ? ExtraTerms.NONE : extra(in));
+    }
+
+    private static void extra(ByteWriter out, ExtraTerms extra) {
+        out.number(extra.amountMicros())
+                .size(extra.displaySize())
+                .number(extra.sliceMillis())
+                .number(extra.stopPrice());
+    }
+
+    private static ExtraTerms extra(ByteReader in) {
+        return new ExtraTerms(in.number(), in.size(), in.number(), in.intNumber());
     }
 
     private static void origin(ByteWriter out, FixOrigin origin) {

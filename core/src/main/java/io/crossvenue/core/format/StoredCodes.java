@@ -29,7 +29,7 @@ import io.crossvenue.core.order.TimeInForce;
  * <p>In both, a size is stored as a number of contracts: mark its component {@link io.crossvenue.core.Hundredths}, and write it
  * with {@link ByteWriter#size}.
  *
- * <p>{@code BinaryFormatsTest} fails if a format leaves out a component, and {@code StoredFormatsTest} and {@code BusyFoldersTest} open each
+ * <p>{@code BinaryFormatsTest} fails if a format leaves out a component, and {@code StoredFormatsTest} and the {@code *FoldersTest} classes open each
  * release's data folders. Messages between routers work the same way, but may change with each release.
  */
 public final class StoredCodes {

@@ -79,7 +79,9 @@ final class OrderChanges {
                 ChangeDate.NONE,
                 submit.decidedAtMicros(),
                 ledger.positions().complete(),
-                submit.vagueDate()));
+                submit.vagueDate(),
+                false,
+                null));
         return true;
     }
 

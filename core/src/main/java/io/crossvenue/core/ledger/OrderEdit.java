@@ -46,6 +46,19 @@ public sealed interface OrderEdit extends Command {
         }
     }
 
+    /**
+     * This much of a stop or a sliced order may trade from now on. The first release of a stop is its trigger.
+     *
+     * @param marketPrice what triggered the stop; any later release ignores it
+     */
+    record Release(long order, @Hundredths long size, int marketPrice) implements OrderEdit {
+        @Override
+        public boolean applyTo(Ledger ledger, long atMicros) {
+            OrderDraft draft = ledger.draft(order, atMicros);
+            return Releases.raise(draft, this) && ledger.save(draft);
+        }
+    }
+
     /** A resting child is to be made smaller where it stands. The request leaves once this has committed. */
     record ReduceChild(
             long order, String childId, @Hundredths long size) implements OrderEdit {

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param payForSpeed how much more a contract it may pay, within its limit, to avoid a wait; null if not given
  * @param reduceOnly it only closes what its trader holds
  * @param lease the trader's lease whose lapse cancels it; empty if not given
+ * @param extra {@link ExtraTerms#NONE} for most orders
  */
 public record OrderOptions(
         int workForMillis,
@@ -28,18 +29,22 @@ public record OrderOptions(
         @Nullable FixOrigin fix,
         @Nullable Integer payForSpeed,
         boolean reduceOnly,
-        String lease) {
+        String lease,
+        ExtraTerms extra) {
     public static final int UNSET = -1;
     public static final int WORK_FOR_MILLIS_MAX = 600_000;
     public static final int VENUES_MAX = 64;
-    public static final OrderOptions NONE = new OrderOptions(UNSET, List.of(), false, 0, "", null, null, false, "");
+    public static final OrderOptions NONE =
+            new OrderOptions(UNSET, List.of(), false, 0, "", null, null, false, "", ExtraTerms.NONE);
 
     public OrderOptions {
         lease = Objects.requireNonNullElse(lease, ""); // Format version 1 may have none.
+        extra = Objects.requireNonNullElse(extra, ExtraTerms.NONE);
     }
 
     public OrderOptions withWorkForMillis(int millis) {
-        return new OrderOptions(millis, venues, postOnly, enterByMicros, account, fix, payForSpeed, reduceOnly, lease);
+        return new OrderOptions(
+                millis, venues, postOnly, enterByMicros, account, fix, payForSpeed, reduceOnly, lease, extra);
     }
 
     /** Sorted, so that a repeated submit matches however it lists them. */
@@ -56,48 +61,56 @@ public record OrderOptions(
                 fix,
                 payForSpeed,
                 reduceOnly,
-                lease);
+                lease,
+                extra);
     }
 
     public OrderOptions withPostOnly(boolean never) {
         return new OrderOptions(
-                workForMillis, venues, never, enterByMicros, account, fix, payForSpeed, reduceOnly, lease);
+                workForMillis, venues, never, enterByMicros, account, fix, payForSpeed, reduceOnly, lease, extra);
     }
 
     public OrderOptions withEnterByMicros(long micros) {
-        return new OrderOptions(workForMillis, venues, postOnly, micros, account, fix, payForSpeed, reduceOnly, lease);
+        return new OrderOptions(
+                workForMillis, venues, postOnly, micros, account, fix, payForSpeed, reduceOnly, lease, extra);
     }
 
     public OrderOptions withAccount(String label) {
         OrderKey.checkId("account", label);
         return new OrderOptions(
-                workForMillis, venues, postOnly, enterByMicros, label, fix, payForSpeed, reduceOnly, lease);
+                workForMillis, venues, postOnly, enterByMicros, label, fix, payForSpeed, reduceOnly, lease, extra);
     }
 
     public OrderOptions withFix(@Nullable FixOrigin origin) {
         return new OrderOptions(
-                workForMillis, venues, postOnly, enterByMicros, account, origin, payForSpeed, reduceOnly, lease);
+                workForMillis, venues, postOnly, enterByMicros, account, origin, payForSpeed, reduceOnly, lease, extra);
     }
 
     public OrderOptions withPayForSpeed(int price) {
         checkPayForSpeed(price);
-        return new OrderOptions(workForMillis, venues, postOnly, enterByMicros, account, fix, price, reduceOnly, lease);
+        return new OrderOptions(
+                workForMillis, venues, postOnly, enterByMicros, account, fix, price, reduceOnly, lease, extra);
     }
 
     public OrderOptions withReduceOnly(boolean onlyCloses) {
         return new OrderOptions(
-                workForMillis, venues, postOnly, enterByMicros, account, fix, payForSpeed, onlyCloses, lease);
+                workForMillis, venues, postOnly, enterByMicros, account, fix, payForSpeed, onlyCloses, lease, extra);
     }
 
     public OrderOptions withLease(String name) {
         OrderKey.checkId("lease", name);
         return new OrderOptions(
-                workForMillis, venues, postOnly, enterByMicros, account, fix, payForSpeed, reduceOnly, name);
+                workForMillis, venues, postOnly, enterByMicros, account, fix, payForSpeed, reduceOnly, name, extra);
+    }
+
+    public OrderOptions with(ExtraTerms other) {
+        return new OrderOptions(
+                workForMillis, venues, postOnly, enterByMicros, account, fix, payForSpeed, reduceOnly, lease, other);
     }
 
     OrderOptions apartFromSession() {
         return new OrderOptions(
-                workForMillis, venues, postOnly, enterByMicros, account, null, payForSpeed, reduceOnly, "");
+                workForMillis, venues, postOnly, enterByMicros, account, null, payForSpeed, reduceOnly, "", extra);
     }
 
     public static void checkPayForSpeed(int price) {

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param venues the list by which the rows name their venues
  * @param hash of all rows and retired totals, so that replicas can compare them without reading them
  * @param adjustments those of the desk's that the shard has booked since it began to keep records
+ * @param settlements the rows that the ledger holds, oldest first
+ * @param lastSettlement the number of the newest row that the shard has made
  */
 public record PositionState(
         @Nullable Start start,
@@ -26,11 +28,14 @@ public record PositionState(
         List<BookedAdjustment> adjustments,
         List<RemovedSymbols.Row> removedSymbols,
         List<OlderTrades.Row> olderTrades,
-        List<PendingRelistings.Row> relistings) {
-    public static final PositionState NONE =
-            new PositionState(null, List.of(), 0, List.of(), Marks.NONE, List.of(), List.of(), List.of(), List.of());
+        List<PendingRelistings.Row> relistings,
+        List<Settlement> settlements,
+        long lastSettlement) {
+    public static final PositionState NONE = new PositionState(
+            null, List.of(), 0, List.of(), Marks.NONE, List.of(), List.of(), List.of(), List.of(), List.of(), 0);
 
     public PositionState {
+        settlements = Objects.requireNonNullElse(settlements, List.of());
         relistings = Objects.requireNonNullElse(relistings, List.of());
         olderTrades = Objects.requireNonNullElse(olderTrades, List.of());
         removedSymbols = Objects.requireNonNullElse(removedSymbols, List.of());
@@ -107,6 +112,8 @@ public record PositionState(
                 List.copyOf(view.adjustments.values()),
                 removedSymbols,
                 older,
-                relistings);
+                relistings,
+                settlements,
+                lastSettlement);
     }
 }

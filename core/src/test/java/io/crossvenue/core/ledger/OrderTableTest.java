@@ -204,6 +204,8 @@ class OrderTableTest {
                 ChangeDate.NONE,
                 0,
                 false,
+                null,
+                false,
                 null);
     }
 

@@ -9,6 +9,8 @@ import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.Kill;
+import io.crossvenue.core.desk.Limits;
+import io.crossvenue.core.desk.SelfTradeScope;
 import io.crossvenue.core.order.Hold;
 import io.crossvenue.router.ArchiveOptions;
 import io.crossvenue.router.RouterSettings;
@@ -58,8 +60,19 @@ class RecoveredFoldersTest {
                 routers.awaitReady();
 
                 assertThat(shown(routers)).as(zip.toString()).isEqualTo(Files.readString(from.getPath(SHOWN)));
+                checkDefaults(routers.ask(Front::confirmDesk));
             }
         }
+    }
+
+    /** Of what 0.7.0 added. A contract's missing shard must not read as shard 0. */
+    private static void checkDefaults(Desk desk) {
+        assertThat(desk.contract("C0").shard()).isNull();
+        assertThat(desk.limits()).isEqualTo(Limits.DEFAULT);
+        assertThat(desk.trader("ann").loss()).isNull();
+        assertThat(desk.venue("alder").selfTradeScope()).isEqualTo(SelfTradeScope.DESK);
+        assertThat(desk.venue("alder").retired()).isFalse();
+        assertThat(desk.adjustments().all()).extracting(Adjustment::holder).containsExactly("ann");
     }
 
     private static Routers routers(long seed, int snapshotEntries) {

@@ -29,7 +29,8 @@ record MoveSteps(Placement placement, Reports reports) {
             if (!now.joining().isEmpty() && notVoting(shard, now.joining()).isEmpty()) {
                 return Optional.of(placement.with(
                         shard,
-                        new ShardPlacement(now.epoch(), now.routers(), List.of(), now.goal(), now.firstChoice())));
+                        new ShardPlacement(
+                                now.epoch(), now.routers(), List.of(), now.goal(), now.firstChoice(), now.added())));
             }
         }
         return due().filter(shard -> stage(shard, leaver(shard)) != Stage.LEADING)
@@ -38,7 +39,12 @@ record MoveSteps(Placement placement, Reports reports) {
                     return placement.with(
                             shard,
                             new ShardPlacement(
-                                    version, afterStep(shard), newcomers(shard), now.goal(), now.firstChoice()));
+                                    version,
+                                    afterStep(shard),
+                                    newcomers(shard),
+                                    now.goal(),
+                                    now.firstChoice(),
+                                    now.added()));
                 });
     }
 

@@ -57,10 +57,30 @@ public final class PlacementFormat {
             }
             to.putInt(placement.lineage().versions().size());
             placement.lineage().versions().forEach(to::putLong);
-            if (placement.routers().stream().anyMatch(router -> !router.zone().isEmpty())) {
+            boolean grown = placement.shards().stream().anyMatch(shard -> shard.added() != null);
+            if (grown
+                    || placement.routers().stream()
+                            .anyMatch(router -> !router.zone().isEmpty())) {
                 placement.routers().forEach(router -> BinaryFields.putText(to, router.zone()));
             }
+            if (grown) {
+                placement.shards().forEach(shard -> putAdded(to, shard.added()));
+            }
         });
+    }
+
+    private static void putAdded(ByteBuffer to, ShardPlacement.@Nullable Added added) {
+        to.put(BinaryFields.flag(added != null));
+        if (added != null) {
+            to.putLong(added.version()).put(BinaryFields.flag(added.reserved())).put(BinaryFields.flag(added.open()));
+        }
+    }
+
+    private static ShardPlacement.@Nullable Added added(ByteBuffer from) {
+        return BinaryFields.flag(from)
+                ? new ShardPlacement.Added(
+                        BinaryFields.naturalLong(from), BinaryFields.flag(from), BinaryFields.flag(from))
+                : null;
     }
 
     /** Steps past the placement that comes next. Returns null, and stays put, if none does. */
@@ -98,7 +118,10 @@ public final class PlacementFormat {
                         .map(member -> member.in(BinaryFields.text(from)))
                         .toList()
                 : routers;
-        return new Placement(new Lineage(versions), zoned, shards);
+        List<ShardPlacement> grown = from.hasRemaining()
+                ? shards.stream().map(shard -> shard.with(added(from))).toList()
+                : shards;
+        return new Placement(new Lineage(versions), zoned, grown);
     }
 
     private static <T> List<T> list(ByteBuffer from, Supplier<T> item) {

@@ -75,7 +75,7 @@ public final class PlacementPlanner {
                     List<Integer> ranked = new ArrayList<>(shard.goal());
                     Collections.rotate(ranked, -ranked.indexOf(shard.firstChoice()));
                     return new ShardPlacement(
-                            1, List.copyOf(ranked), List.of(), List.copyOf(ranked), shard.firstChoice());
+                            1, List.copyOf(ranked), List.of(), List.copyOf(ranked), shard.firstChoice(), shard.added());
                 })
                 .toList();
         return Optional.of(new Placement(spread.lineage().then(1), spread.routers(), shards));
@@ -305,7 +305,7 @@ public final class PlacementPlanner {
         }
         ranked.addAll(goal.stream().filter(router -> !ranked.contains(router)).toList());
         return new ShardPlacement(
-                now.epoch(), now.routers(), now.joining(), List.copyOf(ranked), firstChoices.get(shard));
+                now.epoch(), now.routers(), now.joining(), List.copyOf(ranked), firstChoices.get(shard), now.added());
     }
 
     private Zones zones() {

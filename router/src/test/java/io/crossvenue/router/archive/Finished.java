@@ -93,6 +93,8 @@ public final class Finished {
                 ChangeDate.NONE,
                 0,
                 false,
+                null,
+                false,
                 null);
     }
 
@@ -184,6 +186,8 @@ public final class Finished {
                 Trimmed.NONE,
                 ChangeDate.NONE,
                 0,
+                false,
+                null,
                 false,
                 null);
     }

@@ -4,9 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossvenue.core.ChangeDate;
+import io.crossvenue.core.desk.Adjustment;
+import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Limits;
+import io.crossvenue.core.desk.Retired;
 import io.crossvenue.core.desk.Role;
 import io.crossvenue.core.desk.Trader;
+import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.format.ByteWriter;
 import io.crossvenue.core.format.RequestFormat;
 import io.crossvenue.core.ledger.Command;
@@ -36,6 +40,7 @@ import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
 import io.crossvenue.core.order.Timeline;
 import io.crossvenue.core.order.Trimmed;
+import io.crossvenue.core.position.PositionState;
 import io.crossvenue.router.Codec;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
@@ -93,6 +98,8 @@ class BinaryFormatsTest {
             ChangeDate.NONE,
             0,
             false,
+            null,
+            false,
             null);
 
     @Test
@@ -116,6 +123,25 @@ class BinaryFormatsTest {
         AnyValue any = new AnyValue(3);
         for (int i = 0; i < 200; i++) {
             checkRoundTrip(any.of(LedgerState.class), LedgerState.class);
+        }
+    }
+
+    @Test
+    void anyRowOfTheDeskOrOfPositionsComesBack() {
+        AnyValue any = new AnyValue(4);
+        for (int i = 0; i < 200; i++) {
+            for (Class<?> type : List.of(
+                    Adjustment.class,
+                    Contract.class,
+                    Limits.class,
+                    PositionState.class,
+                    Retired.class,
+                    Trader.class,
+                    VenueTerms.class)) {
+                Object row = any.of(type);
+
+                assertThat(Codec.decode(Codec.encode(row), type)).isEqualTo(row);
+            }
         }
     }
 
