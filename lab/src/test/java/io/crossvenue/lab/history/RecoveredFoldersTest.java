@@ -27,6 +27,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -34,6 +35,7 @@ import org.junit.jupiter.api.Test;
  * twice. Those of 0.6.0 hold a repair of the desk and a possible pull: one in snapshots, and one in the log alone. A failure means
  * that an upgrade would not read a desk's data: fix the code, not the folder. {@code -Dfolder=VERSION} adds a release's pair.
  */
+@Tag("slow")
 class RecoveredFoldersTest {
     private static final Path RELEASES = Path.of("src/test/resources/recovered-folders");
     private static final Path DATA = Path.of("/data");
