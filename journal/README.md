@@ -50,6 +50,7 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [What the venues cost a leader](venue-wire.md)
 - [Venues that fill fractions](fractional-venues.md)
 - [The Kalshi adapter](kalshi-adapter.md)
+- [Who cancelled a child at Kalshi](kalshi-cancels.md)
 - [Sharing a venue's limits among shards](shared-limits.md)
 
 ## Replication and recovery

@@ -7,7 +7,7 @@ Each argument gives two situations in which the routers see the same and should 
 | Most of the routers' clocks are wrong | The routers read the same whether it is noon and their clocks are right, or one o'clock and they are an hour slow. Venues' clocks settle nothing, since they need not agree with anyone's. | No timeout frees size, so nothing overfills or is sent twice. A clock that differs from the others raises an alert. |
 | The desk's fee is lower than the venue's | A fee that the venue does not publish is first seen on a fill, which has then happened. Pricing for any possible fee would send nothing. | A published fee is obeyed too. An overcharge raises an alert, and a broken limit quarantines the venue. |
 | A child fills after its expiry at the routers' first stall, on a venue that keeps none | Only a router's cancel ends that child. Until a stall begins, the routers see the same whether or not it will come, and during it they do nothing. A stall can outlast any margin, so only never resting there would be safe. | A cancel leaves 100 ms early, and up to 2.5 s sooner [after a stall](bugs/u12-stalling-routers-cancel-late.md). The fill keeps its order's limit and size. `venues` keeps an order to venues that keep expiries. |
-| A Kalshi market is paused and reactivated while the router hears nothing | Afterwards its children are cancelled and the market is active, just as after a cancel by hand. Kalshi's reads give no reason for a cancel and no history of a market, and it sends no event again. Its `updated_time` is documented only as that of a change to metadata. `KalshiFaultsTest.anOrderOutlivesAPauseThatLeftNoTrace` is marked for this. | The router errs towards not trading: the order ends, with an alert. One read of the pause, or the event that ends it, [is enough](bugs/kalshi-reactivation-ends-orders.md). |
+| A Kalshi market is paused and reactivated while the router hears nothing | Afterwards its children are cancelled and the market is active, just as after a cancel by hand. Kalshi's reads give no reason for a cancel and no history of a market, and it sends no event again. Its `updated_time` is documented only as that of a change to metadata. So this is now [the rule for every reactivation](kalshi-cancels.md). | The router errs towards not trading: the order ends, with an alert. One read of the pause, or the event that ends it, [is enough](bugs/kalshi-reactivation-ends-orders.md). |
 | A venue's `finality` is untrue | Its "not found" is the same message whether or not the child will still arrive. Believing none is what `none` does, and pauses every order with a lost child. | The late fill is booked, and quarantines the venue. |
 | An operator's vouch, waiver or settlement is false | Each is asked for only when the proof is out of reach: on a dead disk, or at a venue that does not answer. With nothing to check it against, a true word and a false one look alike. | A vouch turns on the kill switch. A waived venue is checked when it returns. A settled child is still cancelled and asked about, and the venue's fills replace the operator's. |
 | A lost adjustment returns after its position has been adjusted again | In one history the later adjustment is the lost one, entered again from memory. In the other it is a new trade. The desk is the same in both, and only the operator knows. | It takes a false vouch. [No adjustment is saved](bugs/w13-repair-and-freed-names.md) before every shard has been compared, and the repair raises an alert. |

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `KalshiFaultsTest.aCancelThatWaitedForACauseLeavesOnceTheChildProvesLive`.
+
+**Since 0.7.0,** [a simpler rule](../kalshi-cancels.md) has replaced this fix and its tests.

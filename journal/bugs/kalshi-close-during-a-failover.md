@@ -13,3 +13,5 @@
 **Cost.** A cancel by hand, or a pull's, in the last 6 s of a break in the account's stream is acted on up to 6 s later. Its child holds its size meanwhile.
 
 **Test.** `KalshiFaultsTest.aCloseOnTheFeedExplainsACancelThoughReadsStillShowTheMarketOpen`, and the two tests after it.
+
+**Since 0.7.0,** [a simpler rule](../kalshi-cancels.md) has replaced this fix and its tests.

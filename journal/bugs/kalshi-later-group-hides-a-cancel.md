@@ -12,6 +12,6 @@
 
 **Cost.** One more read at each logon. If the clock of Kalshi's engine trails its stream's by over 250 ms, a group's own cancels pass for a person's, which ends their orders.
 
-**What is left.** Kalshi gives no time for a group that an earlier session triggered, so that still explains any cancel in it. To distrust such a group would end up to 20 orders after an ordinary failover. A fix would log each triggering first, which we have not tried. `KalshiFaultsTest.norDoesItForTheNextLeader` is marked.
+**What was left.** Kalshi gives no time for a group that an earlier session triggered, so that still explained any cancel in it. Since 0.7.0 [no group explains a cancel](../kalshi-cancels.md), and `KalshiFaultsTest.norDoesItForTheNextLeader` passes.
 
 **Test.** `KalshiFaultsTest.aNewSessionTakesNoChildForLostBeforeItKnowsHowFarReadsTrail` and `aGroupThatIsTriggeredLaterDoesNotExplainACancelByHand`, and `norDoesTheDeletionOfItsEmptyGroup`.

@@ -6,6 +6,6 @@
 
 **Cause.** The router holds back its cancel only once it has heard that a cause is awaited. The adapter says so only after it has read the child, the groups and the market. A cancel that is logged before then explains the child's end, even one that Kalshi dates seconds earlier.
 
-**Still open.** A fix would let no cancel explain an end that is dated before it was logged.
+**Fix.** [Only proof](../kalshi-cancels.md) lets a cancelled child's order go on. The router's cancel of a child that has ended gets 404, which proves nothing.
 
-**Test.** `KalshiKnownIssuesTest.CancelByHandInABreak`, with a control. The offer comes during the break in one marked case, and just after a read has shown the cancel in the other.
+**Test.** `KalshiKnownIssuesTest.CancelByHandInABreak`, with a control. The offer comes during the break in one case, and just after a read has shown the cancel in the other.

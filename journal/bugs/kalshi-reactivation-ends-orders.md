@@ -13,3 +13,5 @@
 **Cost.** None. A pause that the leader's router missed altogether still looks like a cancel by hand: Kalshi keeps no trace of it in the market or the order.
 
 **Test.** `KalshiFaultsTest.anOrderRestsAgainAfterItsMarketIsReactivated` and `aReactivationExplainsItsCancelsWhateverReadsShow`.
+
+**Since 0.7.0,** [a simpler rule](../kalshi-cancels.md) has replaced this fix and its tests.

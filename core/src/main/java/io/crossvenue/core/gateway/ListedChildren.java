@@ -38,11 +38,11 @@ final class ListedChildren {
                 poller.seenLive(watch, page.asOfMicros());
             }
             // An unexplained cancel is judged only when the child's end is booked.
-            watch.causeAwaited = ListedChild.CAUSE_AWAITED.equals(listed.reason());
-            if (!watch.causeAwaited && !VenueReport.Found.UNEXPLAINED.equals(listed.reason())) {
+            boolean causeAwaited = ListedChild.CAUSE_AWAITED.equals(listed.reason());
+            if (!causeAwaited && !VenueReport.Found.UNEXPLAINED.equals(listed.reason())) {
                 watch.toldOf(page.asOfMicros());
             }
-            if (!watch.causeAwaited && showsItsEnd(listed, watch)) {
+            if (!causeAwaited && showsItsEnd(listed, watch)) {
                 listener.count(RoutingEvent.CHANGE_FOUND_BY_LIST);
                 replies.pass(watch, endOf(listed, page));
             } else if (watch.quiet()) {

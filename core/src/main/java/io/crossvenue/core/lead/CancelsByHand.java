@@ -22,6 +22,8 @@ import java.util.function.LongSupplier;
  * counts as made by hand only once both are ruled out.
  */
 final class CancelsByHand {
+    private static final String BY_ANOTHER = "by somebody other than the router";
+
     /** One click can cancel thousands, and their alerts must not push all others out of the list. */
     private static final long ALERT_EVERY_NS = 10_000 * Time.MILLIS;
 
@@ -67,7 +69,7 @@ final class CancelsByHand {
             proposals.propose(new HistoryCommand.DoubtCancel(cancel));
             stopDeskUnlessRoutersStayInTouch(cancel);
         }
-        stop(order, child, "cancelled");
+        stop(order, child, "cancelled", BY_ANOTHER);
     }
 
     /** Takes over an earlier leader's doubt. */
@@ -92,21 +94,27 @@ final class CancelsByHand {
     }
 
     void reduced(Order order, Child child) {
-        stop(order, child, "made smaller");
+        stop(order, child, "made smaller", BY_ANOTHER);
+    }
+
+    /** The router or the venue probably cancelled the child, but a person may have been first. */
+    void unproven(Order order, Child child) {
+        stop(order, child, "cancelled", "with no proof of who did it");
     }
 
     /** Whoever did it wanted that size gone, so it is not routed again. */
-    private void stop(Order order, Child child, String deed) {
+    private void stop(Order order, Child child, String deed, String doer) {
         String venue = child.venue();
         proposals.propose(new OrderEdit.StopOrder(order.number(), Stop.OPERATOR, venue));
         if (untold.computeIfPresent(venue, (name, count) -> count + 1) == null) {
             alert(
                     venue,
-                    "%s: was %s at %s by somebody other than the router, so its order (%s, %s) is cancelled too"
+                    "%s: was %s at %s %s, so its order (%s, %s) is cancelled too"
                             .formatted(
                                     child.id(),
                                     deed,
                                     venue,
+                                    doer,
                                     order.key().trader(),
                                     order.key().contract()));
         }
@@ -120,7 +128,7 @@ final class CancelsByHand {
             if (more != null && more > 0) {
                 alert(
                         venue,
-                        "%s: somebody other than the router has cancelled or reduced %d more there, so their orders are cancelled too"
+                        "%s: somebody other than the router may have cancelled or reduced %d more there, so their orders are cancelled too"
                                 .formatted(venue, more));
             }
         });

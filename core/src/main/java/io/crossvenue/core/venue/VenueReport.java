@@ -38,8 +38,8 @@ public sealed interface VenueReport {
         public static final String NO_FUNDS = "no-funds";
 
         /**
-         * The reason of a resting child that was cancelled, if its venue does not say who did it. Unless the router asked,
-         * its order ends too, since a person may have wanted that size gone.
+         * The reason of a resting child that was cancelled, if nothing proves who did it. Its order ends too, even if the
+         * router had asked, since a person may have been first and wanted that size gone.
          */
         public static final String UNEXPLAINED = "unexplained";
 
@@ -81,6 +81,9 @@ public sealed interface VenueReport {
         }
     }
 
+    /** The child is overdue, and its fence is still open. The router answers with {@link VenueConnection#closeFence}. */
+    record Overdue(String childId, long atMicros, String fence) implements VenueReport {}
+
     /** A refused cancel or query, or a reject that is not known to be final. It proves nothing. */
     record Unclear(String childId, long atMicros, About about, Trouble trouble) implements VenueReport {}
 
@@ -88,9 +91,7 @@ public sealed interface VenueReport {
     enum About {
         ORDER,
         CANCEL,
-        QUERY,
-        /** A query about a child that a list would show with {@link ListedChild#CAUSE_AWAITED}. */
-        CAUSE
+        QUERY
     }
 
     /** What a reply says of the venue as a whole. */

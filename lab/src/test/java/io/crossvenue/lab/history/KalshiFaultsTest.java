@@ -3,8 +3,10 @@ package io.crossvenue.lab.history;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.adapter.OrderSession;
+import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.market.Book;
+import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.OrderRef;
@@ -16,12 +18,10 @@ import io.crossvenue.venue.config.Fault;
 import io.crossvenue.venue.config.Faults;
 import io.crossvenue.venue.config.SettingsChange;
 import io.crossvenue.venue.config.VenueEvent;
-import io.crossvenue.venuekalshi.wire.KalshiJson;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -29,14 +29,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** The real adapter on a venue that speaks Kalshi's protocol, while routers fail. */
 class KalshiFaultsTest {
-    private static final String ACTIVATED = """
-            {"type": "market_lifecycle_v2", "msg": {"market_ticker": "C0", "event_type": "activated"}}""";
-
     private final Routers routers = Routers.onKalshi(1);
 
     @Test
@@ -135,7 +130,7 @@ class KalshiFaultsTest {
     }
 
     @Test
-    void aCloseOnTheFeedExplainsACancelThoughReadsStillShowTheMarketOpen() {
+    void norIsOneThatOnlyTheFeedShows() {
         reconnectThrough(KalshiFaultsTest::stillOpen);
         routers.rest("resting");
 
@@ -143,14 +138,13 @@ class KalshiFaultsTest {
         routers.play(new VenueEvent.Close("C0"));
         routers.runFor(5_000);
 
-        assertThat(routers.order("resting").children())
-                .extracting(Child::reason)
-                .containsExactly("closed");
+        assertThat(routers.order("resting").isFinal()).isTrue();
+        assertThat(kills(routers.leader())).isEmpty();
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void soDoesOneThatTheFeedMissed(boolean frozen) {
+    void aCloseThatBothStreamsMissedStopsOnlyItsOrder(boolean frozen) {
         AtomicBoolean cached = new AtomicBoolean(true);
         restartVenueBehind(answer -> cached.get() ? stillOpen(answer).replace("close_date_updated", "lost") : answer);
         routers.rest("resting");
@@ -165,9 +159,8 @@ class KalshiFaultsTest {
         cached.set(false);
         routers.runFor(30_000);
 
-        assertThat(routers.order("resting").children())
-                .extracting(Child::reason)
-                .containsExactly("closed");
+        assertThat(routers.order("resting").isFinal()).isTrue();
+        assertThat(kills(routers.leader())).isEmpty();
     }
 
     /** A long silence of the feed gives the router a reason of its own to cancel. */
@@ -215,9 +208,6 @@ class KalshiFaultsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Kalshi does not say when a group was triggered",
-            withExceptions = AssertionFailedError.class)
     void norDoesItForTheNextLeader() {
         cancelByHandBeforeATriggering();
         routers.leader().host.kill();
@@ -226,7 +216,7 @@ class KalshiFaultsTest {
         assertThat(routers.order("resting").stop()).isEqualTo(Stop.OPERATOR);
     }
 
-    /** The last child of an old group leaves it empty, so it can be deleted while the cause of that cancel is looked up. */
+    /** The last child of an old group leaves it empty, so it can be deleted just as that cancel is heard of. */
     @ParameterizedTest
     @ValueSource(ints = {0, 200, 400, 600, 800})
     void norDoesTheDeletionOfItsEmptyGroup(int afterMillis) {
@@ -256,67 +246,30 @@ class KalshiFaultsTest {
         assertThat(routers.venueRecord()).contains("groupTriggered");
     }
 
-    /** Kalshi cancels a paused market's orders when it reactivates it. Such a cancel looks like one by hand. */
+    /** Kalshi cancels a paused market's orders when it reactivates it. Such a cancel looks like one by hand, or a pull's. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void anOrderRestsAgainAfterItsMarketIsReactivated(boolean onlyAReadShowsTheCancel) {
+    void aReactivationEndsItsOrdersAndNoOthersThoughARouterIsDown(boolean onlyAReadShowsTheCancel) {
         AtomicBoolean paused = new AtomicBoolean();
         restartVenueBehind(answer -> paused.get() ? inactive(answer) : answer);
         routers.rest("resting");
+        routers.follower().host.kill();
         paused.set(true);
         routers.runFor(20_000);
 
         if (onlyAReadShowsTheCancel) {
             routers.play(new VenueEvent.Cut(10.0));
         }
-        routers.play(new VenueEvent.CancelByHand(null));
         paused.set(false);
-        routers.runFor(20_000);
-
-        assertThat(routers.order("resting").children())
-                .extracting(Child::reason)
-                .containsExactly("halted", "");
-        assertThat(routers.liveAtVenue()).isOne();
-
-        routers.play(new VenueEvent.CancelByHand(null));
         routers.runFor(3_000);
-        assertThat(routers.order("resting").stop()).isEqualTo(Stop.OPERATOR);
-    }
-
-    /** Each of the two signs of a pause can be missed, and a cached read can show it again after its end. */
-    @ParameterizedTest
-    @CsvSource({"true, false", "false, true", "true, true"})
-    void aReactivationExplainsItsCancelsWhateverReadsShow(boolean readsShowThePause, boolean streamed) {
-        AtomicBoolean paused = new AtomicBoolean();
-        AtomicBoolean activated = new AtomicBoolean();
-        restartVenueBehind(answer -> answer.contains("\"type\":\"ok\"") && activated.get()
-                ? ACTIVATED
-                : paused.get() ? inactive(answer) : answer);
-        routers.rest("resting");
-        paused.set(readsShowThePause);
-        routers.runFor(10_000);
-
-        routers.play(new VenueEvent.SetSettings(SettingsChange.ofStatusLag(5_000), null));
-        routers.play(new VenueEvent.SetFaults(Faults.NONE.with(Fault.LOST_REPORT, 1), 0.5));
         routers.play(new VenueEvent.CancelByHand(null));
-        paused.set(false);
-        activated.set(streamed);
-        routers.runFor(300);
-        activated.set(false);
-        routers.runFor(1_200);
-        paused.set(readsShowThePause);
-        routers.runFor(2_000);
-        paused.set(false);
         routers.runFor(20_000);
 
-        assertThat(routers.order("resting").children())
-                .extracting(Child::reason)
-                .containsExactly("halted", "");
+        expectOnlyTheOrderToEnd();
     }
 
     @Test
-    @ExpectedToFail(value = "journal/limits-with-no-fix.md", withExceptions = AssertionFailedError.class)
-    void anOrderOutlivesAPauseThatLeftNoTrace() {
+    void soDoesOneThatLeftNoTraceWhileAllRoutersAreInTouch() {
         routers.runFor(10_000);
         routers.rest("resting");
 
@@ -325,30 +278,93 @@ class KalshiFaultsTest {
         routers.play(new VenueEvent.CancelByHand(null)); // A reactivation leaves the same order and the same market.
         routers.runFor(20_000);
 
-        assertThat(routers.order("resting").isFinal()).isFalse();
+        expectOnlyTheOrderToEnd();
     }
 
-    /** While reads show the child as cancelled, its cause is awaited. They then show it as resting again, as it is. */
+    /** A close is the commonest cancel, and Kalshi's stream names it as the cause. */
     @Test
-    void aCancelThatWaitedForACauseLeavesOnceTheChildProvesLive() {
-        AtomicReference<String> endedAt = new AtomicReference<>("");
-        restartVenueBehind(answer -> endedAt.get().isEmpty()
-                ? answer
-                : answer.replace("\"status\":\"resting\"", "\"status\":\"canceled\"")
-                        .replaceAll("(\"last_update_time\":\")[^\"]+", "$1" + endedAt.get()));
+    void anOrderGoesOnElsewhereAfterACloseThatKalshiStates() {
+        Routers two = Routers.onKalshi(1, Map.of("protocol", "kalshi"), "birch");
+        Kill birch = new Kill(Kill.Scope.VENUE, "birch");
+        two.startBirch();
+        two.runFor(10_000);
+        two.ask(front -> front.change("ops", new DeskChange.SetKill(birch, true)));
+        two.rest("resting");
+        two.ask(front -> front.change("ops", new DeskChange.SetKill(birch, false)));
+        two.runFor(10_000);
+        assertThat(two.liveAtVenue()).isOne();
+
+        two.play(new VenueEvent.Close("C0"));
+        two.runFor(3_000);
+        PlainVenues.offer(two.birch, "C0", "0.39");
+        two.runFor(3_000);
+
+        assertThat(two.order("resting").filled()).isEqualTo(100_00);
+    }
+
+    @Test
+    void anAmendmentKeepsItsOrderThoughTheStreamOvertakesTheAnswerToItsCancel() {
+        KalshiFront.answerCancelsAfterTheStream(routers);
+        routers.restartVenueWith(Map.of("protocol", "kalshi"));
+        routers.runFor(10_000);
         routers.rest("resting");
-        routers.runFor(1_000);
 
-        endedAt.set(KalshiJson.timeText(routers.world.wallMicros()));
-        routers.play(new VenueEvent.Cut(0.5));
-        routers.play(new VenueEvent.FeedFreeze(0.5));
+        amendThePrice();
+
+        assertThat(routers.order("resting").children())
+                .extracting(Child::reason)
+                .containsExactly("requested", "");
+        assertThat(routers.liveAtVenue()).isOne();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"200 OK, 503 No", "order_id\":\", order_id\":\"another", "100.00, 0.00"})
+    void anAnswerThatProvesNothingEndsTheOrderAndNoOthersThoughARouterIsDown(String usual, String given) {
+        restartVenueBehind(answer -> answer.contains("reduced_by") ? answer.replace(usual, given) : answer);
+        routers.rest("resting");
+        routers.follower().host.kill();
         routers.runFor(3_000);
-        routers.ask(front -> front.cancel(Routers.ANN, new OrderRef.ByKey(Routers.key("resting"))));
-        endedAt.set("");
-        routers.runFor(30_000);
 
-        assertThat(routers.liveAtVenue()).isZero();
+        amendThePrice();
+
+        expectOnlyTheOrderToEnd();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theChildrenThatShareALostOnesGroupRestAgain(boolean underTheNextLeader) {
+        routers.runFor(10_000);
+        IntStream.range(0, 10).forEach(i -> routers.rest("o" + i));
+        routers.play(new VenueEvent.SetFaults(Faults.NONE.with(Fault.LOST_ORDER, 1), 0.1));
+        routers.ask(front -> front.submit(Routers.key("lost"), Routers.RESTING));
+        routers.runFor(200);
+
+        if (underTheNextLeader) {
+            routers.leader().host.kill();
+        }
+        routers.runFor(10_000);
+
+        assertThat(routers.venueRecord()).contains("groupTriggered");
+        assertThat(IntStream.range(0, 10))
+                .map(i -> routers.order("o" + i).children().stream()
+                        .map(Child::reason)
+                        .toList())
+                .containsOnly(List.of("requested", ""));
+        assertThat(routers.liveAtVenue()).isEqualTo(10);
+        assertThat(kills(routers.leader())).isEmpty();
+    }
+
+    private void amendThePrice() {
+        OrderRef order = new OrderRef.ByKey(Routers.key("resting"));
+        var unused = routers.send(front -> front.amend(Routers.ANN, order, new Amendment("lower", 0, 3_900)));
+        routers.runFor(10_000);
+    }
+
+    private void expectOnlyTheOrderToEnd() {
+        assertThat(routers.order("resting").stop()).isEqualTo(Stop.OPERATOR);
         assertThat(routers.order("resting").isFinal()).isTrue();
+        assertThat(routers.childrenAtVenue()).isOne();
+        assertThat(kills(routers.leader())).isEmpty();
     }
 
     /** A lost child has its group triggered. A child that is made just then is refused, and its order sends another. */

@@ -5,6 +5,9 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import io.crossvenue.platform.Connection;
 import io.crossvenue.platform.Network;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -32,6 +35,31 @@ final class KalshiFront {
         return FaultyAdapter.proxy(Network.class, (proxy, method, given) -> {
             given[2] = new KalshiFront(rule).before((Connection.Handler) given[2]);
             return method.invoke(network, given);
+        });
+    }
+
+    /** On new connections, the answer to a cancel waits for the message that follows the stream's word of that cancel. */
+    static void answerCancelsAfterTheStream(Routers routers) {
+        List<Runnable> held = new ArrayList<>();
+        routers.nodes.forEach(node -> node.faults.dialsWith = handler -> {
+            AtomicBoolean toldOfACancel = new AtomicBoolean();
+            return FaultyAdapter.proxy(Connection.Handler.class, (proxy, method, given) -> {
+                if (!method.getName().equals("received")) {
+                    return method.invoke(handler, given);
+                }
+                String text = ISO_8859_1.decode((ByteBuffer) given[0]).toString();
+                if (toldOfACancel.getAndSet(text.contains("user_order") && text.contains("canceled"))) {
+                    held.forEach(Runnable::run);
+                    held.clear();
+                }
+                Runnable deliver = () -> handler.received(ISO_8859_1.encode(text));
+                if (text.contains("reduced_by")) {
+                    held.add(deliver);
+                } else {
+                    deliver.run();
+                }
+                return null;
+            });
         });
     }
 

@@ -42,9 +42,6 @@ class KalshiKnownIssuesTest {
         }
 
         @Test
-        @ExpectedToFail(
-                value = "journal/bugs/kalshi-restore-revives-a-cancelled-order.md",
-                withExceptions = MultipleFailuresError.class)
         void endsItsOrderThoughItsGroupWasTriggeredLater() {
             List<Storage.Image> backups = backUpAndCancel();
             routers.play(new VenueEvent.SetFaults(Faults.NONE.with(Fault.LOST_ORDER, 1), 0.1));
@@ -144,8 +141,6 @@ class KalshiKnownIssuesTest {
     /** An offer at birch gives the router a reason of its own to cancel the child at Kalshi. */
     @Nested
     class CancelByHandInABreak {
-        private static final String BUG = "journal/bugs/kalshi-own-cancel-hides-a-persons.md";
-
         private final Routers routers = Routers.onKalshi(
                 1, Map.of("protocol", "kalshi", "latencyMs", Map.of("median", 60, "p99", 60)), "birch");
         private final AtomicBoolean readShowedTheCancel = new AtomicBoolean();
@@ -159,7 +154,6 @@ class KalshiKnownIssuesTest {
         }
 
         @Test
-        @ExpectedToFail(value = BUG, withExceptions = MultipleFailuresError.class)
         void endsItsOrderThoughAnOfferComesInTheBreak() {
             cancelByHandInABreak();
 
@@ -167,8 +161,7 @@ class KalshiKnownIssuesTest {
         }
 
         @Test
-        @ExpectedToFail(value = BUG, withExceptions = MultipleFailuresError.class)
-        void endsItsOrderThoughAnOfferComesWhileItsCauseIsLookedUp() {
+        void endsItsOrderThoughAnOfferComesJustAfterAReadShowsIt() {
             cancelByHandInABreak();
             routers.await(readShowedTheCancel::get);
 

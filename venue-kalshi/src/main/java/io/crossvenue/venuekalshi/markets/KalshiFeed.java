@@ -251,7 +251,6 @@ public final class KalshiFeed implements FeedSession {
         KalshiMarket market = book.news.current(stream.venueMicros());
         if (market != null) {
             facts.learn(market);
-            facts.notePause(book.ticker, market.deactivated() && !book.news.justActivated(), stream.venueMicros());
         }
         book.describe(market == null ? null : market.unlessOn(pausedExchanges));
         return market;
@@ -265,9 +264,6 @@ public final class KalshiFeed implements FeedSession {
     /** The read that follows at once may be cached, so the market is read again with later polls. */
     private void lifecycleEvent(MarketBook book, JsonNode event) {
         book.news.heard(event, loop.nowNs());
-        if (MarketNews.activates(event)) {
-            facts.reactivated(book.ticker, stream.venueMicros());
-        }
         if (book.described()) {
             show(book);
         }

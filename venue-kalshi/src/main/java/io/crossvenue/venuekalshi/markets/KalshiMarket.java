@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
  * What the router needs of one of Kalshi's markets.
  *
  * @param state a market that has yet to open counts as unlisted, because a close would end its orders
- * @param deactivated Kalshi has paused this one market
  * @param tick the least multiple of the steps of all its bands of prices
  * @param exchange the number of the exchange shard that trades it, if the venue says
  * @param payout what YES pays, once there is a result that is not in dispute
@@ -23,7 +22,6 @@ public record KalshiMarket(
         String ticker,
         String event,
         FeedSession.SymbolState state,
-        boolean deactivated,
         int tick,
         @Nullable Integer exchange,
         @Nullable Integer payout) {
@@ -39,29 +37,18 @@ public record KalshiMarket(
             case "inactive" -> FeedSession.SymbolState.PAUSED;
             default -> FeedSession.SymbolState.UNLISTED;
         };
-        boolean deactivated = state == FeedSession.SymbolState.PAUSED;
         return Malformed.or(
-                new KalshiMarket(ticker, "", state, deactivated, 0, exchange, null).paused(),
+                new KalshiMarket(ticker, "", state, 0, exchange, null).paused(),
                 ticker,
                 () -> new KalshiMarket(
                         ticker,
                         KalshiJson.text(json, "event_ticker"),
                         state,
-                        deactivated,
                         tick(json),
                         exchange,
                         Set.of("determined", "amended", "finalized").contains(status)
                                 ? payout(json, "settlement_value_dollars")
                                 : null));
-    }
-
-    /** A cached read can still show a market as open after its scheduled close. */
-    public static KalshiMarket asOf(JsonNode json, long venueMicros) {
-        KalshiMarket market = of(json);
-        long closeMicros = Malformed.or(0L, market.ticker, () -> KalshiJson.time(json, "close_time"));
-        return closeMicros != 0 && closeMicros <= venueMicros
-                ? market.with(FeedSession.SymbolState.CLOSED, market.payout)
-                : market;
     }
 
     KalshiMarket unlessOn(Set<Integer> pausedExchanges) {
@@ -89,15 +76,9 @@ public record KalshiMarket(
                 news.path("close_ts").asLong(Long.MAX_VALUE) <= venueMicros / 1_000_000
                         ? with(FeedSession.SymbolState.CLOSED, payout)
                         : this;
-            case "deactivated" ->
-                state == FeedSession.SymbolState.OPEN
-                                && news.path("is_deactivated").asBoolean(true)
-                        ? new KalshiMarket(ticker, event, FeedSession.SymbolState.PAUSED, true, tick, exchange, null)
-                        : this;
+            case "deactivated" -> news.path("is_deactivated").asBoolean(true) ? paused() : this;
             case "price_level_structure_updated" ->
-                tick(news) == 0
-                        ? this
-                        : new KalshiMarket(ticker, event, state, deactivated, tick(news), exchange, payout);
+                tick(news) == 0 ? this : new KalshiMarket(ticker, event, state, tick(news), exchange, payout);
             default -> this;
         };
     }
@@ -107,7 +88,7 @@ public record KalshiMarket(
     }
 
     private KalshiMarket with(FeedSession.SymbolState newState, @Nullable Integer newPayout) {
-        return new KalshiMarket(ticker, event, newState, deactivated && newState == state, tick, exchange, newPayout);
+        return new KalshiMarket(ticker, event, newState, tick, exchange, newPayout);
     }
 
     private static int tick(JsonNode json) {

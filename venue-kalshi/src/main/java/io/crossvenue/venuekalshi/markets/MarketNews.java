@@ -27,15 +27,10 @@ final class MarketNews {
     private record Heard(JsonNode event, long atNs) {}
 
     /** Kalshi documents two ways to say so. */
-    static boolean activates(JsonNode event) {
+    private static boolean activates(JsonNode event) {
         String type = event.path("event_type").asText("");
         return type.equals(ACTIVATED)
                 || (type.equals("deactivated") && !event.path("is_deactivated").asBoolean(true));
-    }
-
-    /** Whether a pause that a read shows is one that the stream has just ended. */
-    boolean justActivated() {
-        return events.containsKey(ACTIVATED) && !events.containsKey("deactivated");
     }
 
     void heard(JsonNode event, long nowNs) {

@@ -151,14 +151,12 @@ final class AccountLists {
         }
 
         void send(String nextCursor) {
-            news.onceExplained(
-                    listed.values(),
-                    () -> router.statusPage(new StatusPage(
-                            requestId,
-                            reads.nowMicros(),
-                            asOfMicros,
-                            listed.values().stream().map(news::listed).toList(),
-                            nextCursor)));
+            router.statusPage(new StatusPage(
+                    requestId,
+                    reads.nowMicros(),
+                    asOfMicros,
+                    listed.values().stream().map(news::listed).toList(),
+                    nextCursor));
         }
     }
 }

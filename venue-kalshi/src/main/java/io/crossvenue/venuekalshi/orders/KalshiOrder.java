@@ -53,6 +53,11 @@ record KalshiOrder(
                 updatedMicros);
     }
 
+    /** It was cancelled, and Kalshi does not say why. */
+    boolean unexplained() {
+        return reason.equals(VenueReport.Found.UNEXPLAINED);
+    }
+
     /** A fill, from a read or from the stream. */
     static Execution fill(JsonNode json) {
         return new Execution(

@@ -20,6 +20,7 @@ import io.crossvenue.venuekalshi.wire.KalshiJson;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
@@ -75,8 +76,8 @@ public final class KalshiOrderSession implements OrderSession {
         reads = new AccountReads(new RestPool(account, account.reads()), stream::venueMicros);
         jitter = new SplittableRandom(name.hashCode() + account.loop().nowNs());
         children = new KnownChildren(name);
-        groups = new OrderGroups(account.loop(), name, writes, reads.pool, stream::venueMicros);
-        news = new OrderNews(children, groups, new CancelCauses(account.loop(), reads, groups, facts));
+        groups = new OrderGroups(account.loop(), name, writes, reads.pool);
+        news = new OrderNews(children, groups);
         queries = new OrderQueries(reads, children, groups, news, router);
         lists = new AccountLists(reads, children, news, router);
     }
@@ -94,6 +95,11 @@ public final class KalshiOrderSession implements OrderSession {
     @Override
     public String fence(String symbol, boolean rests) {
         return groups.fence(exchangeOf(symbol), rests);
+    }
+
+    @Override
+    public void closeFence(String fence) {
+        groups.trigger(fence);
     }
 
     private int exchangeOf(String symbol) {
@@ -140,12 +146,11 @@ public final class KalshiOrderSession implements OrderSession {
     /** A cancel's answer does not give the order's total, so the child's end comes from the stream or from a query.
      * A cancel reads nothing itself: the router's next list or query, which its limits count, brings the id. */
     private void cancel(KnownChildren.Known child, String ticker) {
-        child.cancelAsked = true;
         if (child.orderId == null) {
             child.cancelWhenFound = () -> cancel(child, ticker);
             return;
         }
-        child.cancelSent = true;
+        child.cancelsUnanswered++;
         // Without either of these the cancel would go to exchange shard 0.
         String uri = RestPool.uri(
                 ORDERS + RestPool.segment(child.orderId),
@@ -153,12 +158,33 @@ public final class KalshiOrderSession implements OrderSession {
                 ticker,
                 "exchange_index",
                 facts.exchangeOf(ticker));
-        writes.send(HttpMethod.DELETE, uri, null, answer -> {
-            if (!answer.ok()) {
-                router.report(new VenueReport.Unclear(
-                        child.childId, stream.venueMicros(), VenueReport.About.CANCEL, trouble(answer)));
-            }
-        });
+        writes.send(HttpMethod.DELETE, uri, null, answer -> cancelAnswered(child, answer));
+    }
+
+    private void cancelAnswered(KnownChildren.Known child, RestAnswer answer) {
+        child.cancelsUnanswered--;
+        // Kalshi has been known to answer with another order's figures.
+        child.removedHere |= answer.ok()
+                && answer.body().path("order_id").asText("").equals(child.orderId)
+                && answer.body().path("reduced_by").asDouble() > 0;
+        KalshiOrder held = child.heldEnd;
+        child.heldEnd = null;
+        if (held != null) {
+            changed(held);
+        } else if (!answer.ok()) {
+            router.report(new VenueReport.Unclear(
+                    child.childId, stream.venueMicros(), VenueReport.About.CANCEL, trouble(answer)));
+        }
+    }
+
+    /** The stream has told of the order. */
+    private void changed(KalshiOrder order) {
+        if (news.proofAwaited(order)) {
+            news.learn(order).heldEnd = order;
+        } else {
+            long atMicros = order.updatedMicros() == 0 ? stream.venueMicros() : order.updatedMicros();
+            router.report(news.found(order, atMicros, 0, atMicros));
+        }
     }
 
     @Override
@@ -277,7 +303,7 @@ public final class KalshiOrderSession implements OrderSession {
             } else if (type.equals("fill")) {
                 filled(body);
             } else if (type.equals("user_order")) {
-                changed(body);
+                Optional.ofNullable(news.read(body)).ifPresent(KalshiOrderSession.this::changed);
             } else {
                 router.heartbeat(stream.venueMicros());
             }
@@ -309,14 +335,6 @@ public final class KalshiOrderSession implements OrderSession {
             }
             if (child != null) {
                 router.report(OrderNews.filled(child, fill, stream.venueMicros()));
-            }
-        }
-
-        private void changed(JsonNode json) {
-            KalshiOrder order = news.read(json);
-            if (order != null) {
-                long atMicros = order.updatedMicros() == 0 ? stream.venueMicros() : order.updatedMicros();
-                news.onceExplained(List.of(order), () -> router.report(news.found(order, atMicros, 0, atMicros)));
             }
         }
     }

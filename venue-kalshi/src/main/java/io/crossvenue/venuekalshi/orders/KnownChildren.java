@@ -35,8 +35,14 @@ final class KnownChildren {
         Runnable cancelWhenFound;
 
         boolean sentHere;
-        boolean cancelAsked;
-        boolean cancelSent;
+        int cancelsUnanswered;
+
+        /** Kalshi's answer to one of this session's cancels has shown that it removed the child. */
+        boolean removedHere;
+
+        /** The stream's word that it was cancelled, if that has overtaken the answer to a cancel. */
+        @Nullable
+        KalshiOrder heldEnd;
 
         /** Searches have not found it among the orders from before this time on the venue's clock; 0 if nothing is known. */
         long searchFromMicros;

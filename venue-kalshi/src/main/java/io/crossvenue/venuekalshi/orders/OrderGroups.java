@@ -10,11 +10,11 @@ import io.crossvenue.venuekalshi.link.RestPool;
 import io.crossvenue.venuekalshi.wire.KalshiJson;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,28 +39,21 @@ final class OrderGroups {
     private static final long RETRY_NS = 500 * Time.MILLIS;
     private static final long LOOK_NS = 10 * Time.MILLIS;
 
-    /** An order's end is dated by the engine, whose clock may trail the stream's. */
-    private static final long SKEW_MICROS = 250_000;
-
     final SpentGroups spent;
 
     private final Loop loop;
     private final RestPool writes;
     private final RestPool reads;
-    private final LongSupplier venueMicros;
     private final long contractsLimit;
     private final Map<Kind, Group> current = new HashMap<>();
     private final Map<Kind, Long> askedNs = new HashMap<>();
 
-    /** The groups whose triggering has been asked for or heard of, oldest first. */
-    private final Map<String, Trigger> triggered = new LinkedHashMap<>();
+    /** The groups that Kalshi has shown to take no more orders, oldest first. */
+    private final Set<String> triggered = new LinkedHashSet<>();
 
     private boolean everRead;
 
     private record Kind(int exchange, boolean rests) {}
-
-    /** @param notBeforeMicros on the venue's clock, or 0 if this session did not cause it, since Kalshi gives no time */
-    private record Trigger(long notBeforeMicros, boolean confirmed) {}
 
     /** One that this session has made. */
     private static final class Group {
@@ -77,7 +70,11 @@ final class OrderGroups {
     /** A group, as it is committed with a child. */
     record Fence(int exchange, String id) {
         static @Nullable Fence of(VenueOrder child) {
-            String[] parts = child.fence().split(":", 2);
+            return of(child.fence());
+        }
+
+        static @Nullable Fence of(String text) {
+            String[] parts = text.split(":", 2);
             return parts.length < 2 ? null : new Fence(Integer.parseInt(parts[0]), parts[1]);
         }
 
@@ -86,13 +83,12 @@ final class OrderGroups {
         }
     }
 
-    OrderGroups(Loop loop, String session, RestPool writes, RestPool reads, LongSupplier venueMicros) {
-        this.venueMicros = venueMicros;
+    OrderGroups(Loop loop, String session, RestPool writes, RestPool reads) {
         this.loop = loop;
         this.writes = writes;
         this.reads = reads;
         contractsLimit = CONTRACTS_LIMIT - 1L - Math.floorMod(session.hashCode(), MARKS);
-        spent = new SpentGroups(loop, writes, id -> noteTriggered(id, false));
+        spent = new SpentGroups(loop, writes);
     }
 
     /** Whether the answer to a trigger or a deletion shows that the group takes no more orders. */
@@ -100,30 +96,25 @@ final class OrderGroups {
         return answer.ok() || answer.code().equals("order_group_not_found");
     }
 
-    /** Learns which groups have been triggered, and which earlier sessions have left. The task runs only if that succeeds. */
-    void read(Runnable then) {
-        reads.get(PATH, answer -> {
-            if (answer.ok()) {
-                everRead = true;
-                answer.body().path("order_groups").forEach(this::learn);
-                then.run();
-            }
-        });
-    }
-
     private void learn(JsonNode group) {
         String id = KalshiJson.text(group, "id");
         if (group.path("is_auto_cancel_enabled").asBoolean()) {
-            noteTriggered(id, true);
+            noteTriggered(id);
         }
         if (group.path("contracts_limit_fp").asDouble() == (double) contractsLimit && inUse(id) == null) {
             spent.add(new Fence(group.path("exchange_index").asInt(), id), true);
         }
     }
 
+    /** Learns which groups have been triggered, and which earlier sessions have left. */
     private void readUntilAnswered() {
         if (!everRead && !reads.isClosed()) {
-            read(() -> {});
+            reads.get(PATH, answer -> {
+                if (answer.ok()) {
+                    everRead = true;
+                    answer.body().path("order_groups").forEach(this::learn);
+                }
+            });
             loop.schedule(READ_AGAIN_NS, this::readUntilAnswered);
         }
     }
@@ -190,48 +181,43 @@ final class OrderGroups {
     void refused(VenueOrder child) {
         Fence fence = Fence.of(child);
         if (fence != null) {
-            noteTriggered(fence.id, true);
+            noteTriggered(fence.id);
         }
-    }
-
-    /** Whether the triggering of its group may be what ended the order. A mere request may have failed, and only empty groups are deleted. */
-    boolean mayHaveCancelled(KalshiOrder order) {
-        Trigger trigger = triggered.get(order.group());
-        return trigger != null
-                && trigger.confirmed
-                && (order.updatedMicros() == 0 || order.updatedMicros() >= trigger.notBeforeMicros);
     }
 
     /** Whether the venue has confirmed that the child can no longer enter. */
     boolean shutsOut(VenueOrder child) {
         Fence fence = Fence.of(child);
-        Trigger trigger = fence == null ? null : triggered.get(fence.id);
-        return trigger != null && trigger.confirmed;
+        return fence != null && triggered.contains(fence.id);
     }
 
-    void shutOut(VenueOrder child) {
+    /** If the child could still enter its group, that gets no new children, and the task runs after this call. */
+    void ifOpen(VenueOrder child, Runnable then) {
         Fence fence = Fence.of(child);
-        if (fence != null && !shutsOut(child)) {
-            noteTriggered(fence.id, false);
-            writes.send(HttpMethod.PUT, fence.uri("/trigger"), KalshiJson.object(), answer -> {
-                if (isClosedBy(answer)) {
-                    noteTriggered(fence.id, true);
-                    spent.emptied(fence.id);
-                }
-            });
+        if (fence != null && !triggered.contains(fence.id)) {
+            replace(fence.id);
+            loop.execute(then);
         }
     }
 
-    /** One that is not confirmed is this session's own request. It is the group's first, unless the groups have yet to be read. */
-    private void noteTriggered(String groupId, boolean confirmed) {
-        long notBeforeMicros = !confirmed && everRead ? venueMicros.getAsLong() - SKEW_MICROS : 0;
-        triggered.merge(
-                groupId,
-                new Trigger(notBeforeMicros, confirmed),
-                (first, next) -> new Trigger(first.notBeforeMicros, first.confirmed || confirmed));
-        if (triggered.size() > TRIGGERED_KEPT) {
-            triggered.remove(triggered.keySet().iterator().next());
+    void trigger(String text) {
+        Fence fence = Objects.requireNonNull(Fence.of(text));
+        writes.send(HttpMethod.PUT, fence.uri("/trigger"), KalshiJson.object(), answer -> {
+            if (isClosedBy(answer)) {
+                noteTriggered(fence.id);
+                spent.emptied(fence.id);
+            }
+        });
+    }
+
+    private void noteTriggered(String groupId) {
+        if (triggered.add(groupId) && triggered.size() > TRIGGERED_KEPT) {
+            triggered.remove(triggered.iterator().next());
         }
+        replace(groupId);
+    }
+
+    private void replace(String groupId) {
         Group group = inUse(groupId);
         if (group != null) {
             current.remove(group.kind);

@@ -5,7 +5,6 @@ import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.venue.ListedChild;
 import io.crossvenue.core.venue.VenueReport;
-import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -17,13 +16,11 @@ final class OrderNews {
 
     private final KnownChildren children;
     private final OrderGroups groups;
-    private final CancelCauses causes;
 
     /** The account's latest fills, other shards' too, so that a list of fills costs nothing more when none was missed. */
     private final Set<String> fillIds = new LinkedHashSet<>();
 
-    OrderNews(KnownChildren children, OrderGroups groups, CancelCauses causes) {
-        this.causes = causes;
+    OrderNews(KnownChildren children, OrderGroups groups) {
         this.children = children;
         this.groups = groups;
     }
@@ -36,16 +33,6 @@ final class OrderNews {
         }
         groups.spent.usedByAnother(json.path("order_group_id").asText(""));
         return null;
-    }
-
-    /** Runs the task once all has been read that could explain why these orders were cancelled. Usually that is at once. */
-    void onceExplained(Collection<KalshiOrder> orders, Runnable then) {
-        causes.lookUp(
-                orders.stream()
-                        .filter(order -> reason(order, learn(order)).equals(VenueReport.Found.UNEXPLAINED))
-                        .map(KalshiOrder::ticker)
-                        .toList(),
-                then);
     }
 
     KnownChildren.Known learn(KalshiOrder order) {
@@ -63,25 +50,14 @@ final class OrderNews {
         groups.spent.allRestingListed();
     }
 
-    private String reason(KalshiOrder order, KnownChildren.Known child) {
-        if (order.reason().equals(VenueReport.Found.UNEXPLAINED)
-                && (child.cancelSent || groups.mayHaveCancelled(order))) {
-            return child.cancelSent ? VenueReport.Found.REQUESTED : OrderRefusals.FENCED;
-        }
-        return order.reason();
+    private String reason(KalshiOrder order) {
+        return order.unexplained() && learn(order).removedHere ? VenueReport.Found.REQUESTED : order.reason();
     }
 
-    /** Like the methods below, it is called from {@link #onceExplained}. */
-    private String finalReason(KalshiOrder order) {
-        String reason = reason(order, learn(order));
-        return reason.equals(VenueReport.Found.UNEXPLAINED) ? causes.reason(order) : reason;
-    }
-
-    /** For an order from a read, which unlike the stream names no close as a cause. The router knows its own cancels. */
-    boolean causeAwaited(KalshiOrder order) {
-        return finalReason(order).equals(VenueReport.Found.UNEXPLAINED)
-                && !learn(order).cancelAsked
-                && causes.mayYetShowAClose(order);
+    /** Whether the answer to a cancel may yet prove that this session removed the order. The router must not hear of its end until then. */
+    boolean proofAwaited(KalshiOrder order) {
+        KnownChildren.Known child = learn(order);
+        return order.unexplained() && !child.removedHere && child.cancelsUnanswered > 0;
     }
 
     ListedChild listed(KalshiOrder order) {
@@ -90,7 +66,7 @@ final class OrderNews {
                 order.ticker(),
                 order.side(),
                 !order.state().ended(),
-                causeAwaited(order) ? ListedChild.CAUSE_AWAITED : finalReason(order),
+                proofAwaited(order) ? ListedChild.CAUSE_AWAITED : reason(order),
                 order.filled(),
                 order.state() == ChildState.CANCELLED ? 0 : order.filled() + order.left());
     }
@@ -105,7 +81,7 @@ final class OrderNews {
                 order.filled(),
                 List.of(),
                 VenueReport.Trouble.NONE,
-                finalReason(order));
+                reason(order));
     }
 
     /** Kalshi gives a fill without its order's total or state. */

@@ -16,7 +16,7 @@ final class OrderQueries {
     /** How far the clock of the leader that made a child may have been from this one's. */
     private static final long CLOCK_MARGIN_MICROS = 60_000_000;
 
-    /** A child that the store lacks this long after it was made is shut out, at the cost of its group's resting orders. */
+    /** A child that the store lacks this long after it was made is shut out, at the cost of its group's resting orders' places. */
     private static final long MISSING_MICROS = 1_000_000;
 
     /** Each report becomes one command in the log. */
@@ -61,7 +61,7 @@ final class OrderQueries {
                 && known.orderId == null
                 && !children.hasEnded(known)
                 && reads.nowMicros() - madeMicros > 3 * MISSING_MICROS) {
-            groups.shutOut(child);
+            overdue(child);
         }
         Consumer<RestAnswer> failed = answer -> unclear(child, OrderRefusals.trouble(answer));
         reads.onceLagIsKnown(failed, () -> read(child, madeMicros, queryId, afterSize, failed));
@@ -74,7 +74,7 @@ final class OrderQueries {
             KalshiOrder order = news.read(json);
             if (json.isMissingNode()) {
                 if (asOfMicros - madeMicros > MISSING_MICROS && children.of(child.childId()).orderId == null) {
-                    groups.shutOut(child);
+                    overdue(child);
                 }
                 router.report(new VenueReport.NotFound(
                         child.childId(), reads.nowMicros(), queryId, asOfMicros, fenced && asOfMicros >= askedMicros));
@@ -91,6 +91,11 @@ final class OrderQueries {
                         fills -> answer(child, order, queryId, asOfMicros, fills));
             }
         });
+    }
+
+    private void overdue(VenueOrder child) {
+        groups.ifOpen(
+                child, () -> router.report(new VenueReport.Overdue(child.childId(), reads.nowMicros(), child.fence())));
     }
 
     private void unclear(VenueOrder child, VenueReport.Trouble trouble) {
@@ -120,14 +125,11 @@ final class OrderQueries {
     }
 
     private void answer(VenueOrder child, KalshiOrder order, long queryId, long asOfMicros, List<Execution> fills) {
-        news.onceExplained(List.of(order), () -> {
-            if (news.causeAwaited(order)) {
-                router.report(new VenueReport.Unclear(
-                        child.childId(), reads.nowMicros(), VenueReport.About.CAUSE, VenueReport.Trouble.NONE));
-            } else {
-                report(news.found(order, reads.nowMicros(), queryId, asOfMicros), fills);
-            }
-        });
+        if (news.proofAwaited(order)) {
+            unclear(child, VenueReport.Trouble.NONE);
+        } else {
+            report(news.found(order, reads.nowMicros(), queryId, asOfMicros), fills);
+        }
     }
 
     private void report(VenueReport.Found state, List<Execution> fills) {

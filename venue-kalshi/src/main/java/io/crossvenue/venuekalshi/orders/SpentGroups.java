@@ -9,21 +9,19 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
 
 /**
  * Deletes the order groups that get no more children, since an account may have only so many. Deleting a group cancels its
  * orders, so each waits until nothing rests in it.
  */
 final class SpentGroups {
-    /** A group stays this long, so that its last children arrive, and a successor can tell why its orders ended. */
+    /** A group stays this long, so that its last children arrive. */
     private static final long KEPT_NS = 60_000 * Time.MILLIS;
 
     private static final long TURN_NS = 1_000 * Time.MILLIS;
 
     private final Loop loop;
     private final RestPool writes;
-    private final Consumer<String> deleting;
     private final Map<String, Spent> byId = new LinkedHashMap<>();
     private final Map<String, Set<String>> restingByGroup = new HashMap<>();
     private boolean allRestingListed;
@@ -31,11 +29,9 @@ final class SpentGroups {
     /** @param inherited another session made it, so only a list shows what rests in it */
     private record Spent(OrderGroups.Fence group, long dueNs, boolean inherited) {}
 
-    /** @param deleting hears a group's id just before its deletion is asked for */
-    SpentGroups(Loop loop, RestPool writes, Consumer<String> deleting) {
+    SpentGroups(Loop loop, RestPool writes) {
         this.loop = loop;
         this.writes = writes;
-        this.deleting = deleting;
         loop.schedule(TURN_NS, this::turn);
     }
 
@@ -96,7 +92,6 @@ final class SpentGroups {
         String id = spent.group.id();
         byId.remove(id);
         add(spent.group, spent.inherited);
-        deleting.accept(id);
         writes.send(HttpMethod.DELETE, spent.group.uri(""), null, answer -> {
             if (OrderGroups.isClosedBy(answer)) {
                 byId.remove(id);
