@@ -4,8 +4,12 @@
 
 **How it showed.** Kalshi scheduled a doubled fee 22 s ahead. In one case the feed was away at that time. In the other it reconnected just afterwards, and a cached read gave the old fee. A buy then broke its limit, and the venue was quarantined. It takes a configured fee that is below the new one.
 
-**Cause.** The schedule in `FeeChanges`, and what `MarketFees` has learnt from it, end with the connection. Kalshi lists only changes that are still to come, so the next feed never hears of this one. It starts with the fee in `RecentFees`, and then trusts its first read for five minutes.
+**Cause.** The schedule in `FeeChanges`, and what `MarketFees` had learnt from it, ended with the connection. Kalshi lists only changes that are still to come, so the next feed never hears of this one. It starts with the fee in `RecentFees`, and then trusts its first read for five minutes.
 
-**Still open.** A fix would keep the schedule, and what it has told, in `RecentFees`. It was not tried.
+An event's scheduled fee was never read at all, and counted only once the stream told of it.
 
-**Test.** `KalshiKnownIssuesTest.ScheduledFee`, with a control. Its marked case is the cached read. The other case has no test.
+**Fix.** `RecentFees` keeps each reading and each change, and the fee at any time is computed from them. A change stands until a read that was asked for 15 s after it. Events' changes are read too. Series' changes are read with `show_historical`, so one that came with short notice, or before a restart, is found within 15 s. Events have no such list, so a connection reads them a second time after 15 s.
+
+**Cost.** One more read every 15 s for each router, and that second reading. No reading helps with a change of which Kalshi gives under 15 s of notice, until the next list: only the configured fee covers that.
+
+**Test.** `KalshiKnownIssuesTest.ScheduledFee`, and `KalshiFeedTest.aScheduledFeeCountsThoughTheFeedWasAwayAtItsTime` with the three tests after it.

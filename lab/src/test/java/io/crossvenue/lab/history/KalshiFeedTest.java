@@ -47,6 +47,7 @@ class KalshiFeedTest implements FeedSession.Listener {
             MARKETS,
             new ObjectMapper().convertValue(Map.of("protocol", "kalshi", "feedLagMs", 120), VenueSettings.class));
     private final Venue venue = new Venue(world.machine("alder").start(), config);
+    private final KalshiAdapter adapter = new KalshiAdapter(SigningKey.ofPem(DeskKey.privatePem(config)));
     private final List<Long> caughtUpAtEachChange = new ArrayList<>();
     private final List<Integer> resolved = new ArrayList<>();
     private final List<Boolean> halts = new ArrayList<>();
@@ -56,6 +57,7 @@ class KalshiFeedTest implements FeedSession.Listener {
     private FeedSession feed;
     private long caughtUpMicros;
     private long lastSize;
+    private int connections;
     private String closedBecause = "";
     private Runnable beforeSubscribing = () -> {};
     private UnaryOperator<String> rewrite = UnaryOperator.identity();
@@ -224,6 +226,68 @@ class KalshiFeedTest implements FeedSession.Listener {
         assertThat(terms.get(0).fee().taker().quadratic()).isEqualTo(rate);
     }
 
+    /** Kalshi stops listing the change once it has taken effect, and reads go on showing the old fee. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            series_fee_change_arr | "series_ticker": "SIM", "fee_type": "quadratic", "fee_multiplier": 2
+            event_fee_changes     | "event_ticker": "SIM-EVENT", "fee_type_override": "quadratic", "fee_multiplier_override": 2
+            """)
+    void aScheduledFeeCountsThoughTheFeedWasAwayAtItsTime(String list, String change) {
+        long atMicros = world.wallMicros() + 10_000_000;
+        rewrite = answer -> world.wallMicros() < atMicros ? listing(answer, list, change, atMicros) : answer;
+        open();
+        assertThat(terms.get(0).fee().taker().quadratic()).isLessThan(140_000);
+
+        feed.close();
+        world.runFor(Duration.ofSeconds(8));
+        open();
+
+        assertThat(terms.get(0).fee().taker().quadratic()).isEqualTo(140_000);
+    }
+
+    @Test
+    void aSeriesFeeWithNoNoticeCountsAfterTheNextListOfChanges() {
+        open();
+        long atMicros = world.wallMicros();
+        String change = "\"series_ticker\": \"SIM\", \"fee_type\": \"quadratic\", \"fee_multiplier\": 2";
+        rewrite = answer -> listing(answer, "series_fee_change_arr", change, atMicros);
+
+        world.runFor(Duration.ofSeconds(15));
+
+        assertThat(terms.get(0).fee().taker().quadratic()).isEqualTo(140_000);
+    }
+
+    @Test
+    void aWithdrawnChangeNeverCounts() {
+        long atMicros = world.wallMicros() + 20_000_000;
+        String change = "\"series_ticker\": \"SIM\", \"fee_type\": \"quadratic\", \"fee_multiplier\": 2";
+        rewrite = answer -> listing(answer, "series_fee_change_arr", change, atMicros);
+        open();
+        ListingTerms before = terms.get(0);
+
+        rewrite = UnaryOperator.identity();
+        world.runFor(Duration.ofSeconds(20));
+
+        assertThat(terms).containsEntry(0, before);
+    }
+
+    @Test
+    void anEventsFeeFromJustBeforeTheConnectionIsFoundOnceTheCacheHasIt() {
+        open();
+        rewrite = answer ->
+                answer.replace("\"series_ticker\":\"SIM\"", "\"series_ticker\":\"SIM\",\"fee_multiplier_override\":2");
+
+        world.runFor(Duration.ofSeconds(15));
+
+        assertThat(terms.get(0).fee().taker().quadratic()).isEqualTo(140_000);
+    }
+
+    private static String listing(String answer, String list, String change, long atMicros) {
+        return answer.replace(
+                list + "\":[]",
+                "%s\":[{%s, \"scheduled_ts\": \"%s\"}]".formatted(list, change, KalshiJson.timeText(atMicros)));
+    }
+
     @Test
     void aSubscriptionThatCameTooFastIsRepeated() {
         List<String> refusals = new ArrayList<>();
@@ -264,7 +328,7 @@ class KalshiFeedTest implements FeedSession.Listener {
     }
 
     private void open() {
-        Host host = world.machine("router of " + symbols.size()).start();
+        Host host = world.machine("router " + ++connections).start();
         Loop loop = host.newLoop("feeds");
         VenueAddress address = new VenueAddress(
                 "alder",
@@ -277,8 +341,7 @@ class KalshiFeedTest implements FeedSession.Listener {
                 KalshiFront.rewritingAnswers(host.network(null), answer -> rewrite.apply(answer)),
                 "",
                 loop::wallMicros);
-        loop.execute(
-                () -> feed = new KalshiAdapter(SigningKey.ofPem(DeskKey.privatePem(config))).openFeed(access, this));
+        loop.execute(() -> feed = adapter.openFeed(access, this));
         world.runFor(Duration.ofMillis(500));
         beforeSubscribing.run();
         world.runFor(Duration.ofMillis(200));

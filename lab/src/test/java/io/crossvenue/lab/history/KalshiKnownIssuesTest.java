@@ -97,9 +97,6 @@ class KalshiKnownIssuesTest {
         }
 
         @Test
-        @ExpectedToFail(
-                value = "journal/bugs/kalshi-scheduled-fee-forgotten.md",
-                withExceptions = MultipleFailuresError.class)
         void outlastsAReconnection() {
             passTheChange();
             reconnect();

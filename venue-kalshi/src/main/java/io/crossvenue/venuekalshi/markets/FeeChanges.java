@@ -4,59 +4,70 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.crossvenue.core.Time;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.venuekalshi.link.RestPool;
+import io.crossvenue.venuekalshi.markets.RecentFees.Change;
+import io.crossvenue.venuekalshi.markets.RecentFees.Level;
 import io.crossvenue.venuekalshi.wire.KalshiJson;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.function.BiConsumer;
 
-/** The changes that Kalshi has scheduled to its series' fees. The stream says nothing when one takes effect. */
+/** Reads the changes that Kalshi has scheduled to its series' and events' fees. The stream gives no notice of them. */
 final class FeeChanges {
     private static final long READ_EVERY_NS = 15_000 * Time.MILLIS;
+    private static final int PAGE = 1_000;
+    private static final int PAGES_MAX = 50;
 
     private final Loop loop;
     private final RestPool reads;
-
-    /** Earliest first. */
-    private final List<Change> scheduled = new ArrayList<>();
-
+    private final BiConsumer<Level, List<Change>> listed;
     private long nextReadNs;
 
-    /** @param atMicros on the venue's clock */
-    record Change(String series, long atMicros, JsonNode fee) {}
-
-    FeeChanges(Loop loop, RestPool reads) {
+    /** @param listed hears each whole list */
+    FeeChanges(Loop loop, RestPool reads, BiConsumer<Level, List<Change>> listed) {
         this.loop = loop;
         this.reads = reads;
+        this.listed = listed;
         nextReadNs = loop.nowNs();
     }
 
-    /** Kalshi lists only what is still to come, so what is due is taken before each new list replaces the last. */
-    void readIfDue(Runnable takeDue) {
+    void readIfDue() {
         if (loop.nowNs() - nextReadNs >= 0) {
             nextReadNs = loop.nowNs() + READ_EVERY_NS;
-            reads.get("/series/fee_changes", answer -> {
+            // Past changes too, since one may have come and gone between two reads. Events have no such list, but the
+            // stream tells of theirs.
+            reads.get(RestPool.uri("/series/fee_changes", "show_historical", true), answer -> {
                 if (answer.ok() && answer.body().has("series_fee_change_arr")) {
-                    takeDue.run();
-                    scheduled.clear();
-                    answer.body().path("series_fee_change_arr").forEach(this::add);
-                    scheduled.sort(Comparator.comparingLong(Change::atMicros));
+                    listed.accept(
+                            Level.SERIES, changes(Level.SERIES, answer.body().path("series_fee_change_arr")));
                 }
             });
+            readEvents("", 1, new ArrayList<>());
         }
     }
 
-    List<Change> take(Predicate<Change> due) {
-        List<Change> taken = scheduled.stream().filter(due).toList();
-        scheduled.removeAll(taken);
-        return taken;
+    private void readEvents(String cursor, int page, List<Change> soFar) {
+        reads.get(RestPool.uri("/events/fee_changes", "limit", PAGE, "cursor", cursor), answer -> {
+            if (answer.ok() && answer.body().has("event_fee_changes")) {
+                soFar.addAll(changes(Level.EVENT, answer.body().path("event_fee_changes")));
+                String next = answer.body().path("cursor").asText("");
+                if (next.isEmpty()) {
+                    listed.accept(Level.EVENT, soFar);
+                } else if (page < PAGES_MAX) {
+                    readEvents(next, page + 1, soFar);
+                }
+            }
+        });
     }
 
-    private void add(JsonNode json) {
-        String series = json.path("series_ticker").asText("");
-        long atMicros = Malformed.or(0L, series, () -> KalshiJson.time(json, "scheduled_ts"));
-        if (atMicros != 0) {
-            scheduled.add(new Change(series, atMicros, json));
+    private static List<Change> changes(Level level, JsonNode list) {
+        List<Change> changes = new ArrayList<>();
+        for (JsonNode json : list) {
+            RecentFees.Subject subject = level.subject(json);
+            long atMicros = Malformed.or(0L, subject.ticker(), () -> KalshiJson.time(json, "scheduled_ts"));
+            if (atMicros != 0) {
+                changes.add(new Change(subject, atMicros, level.rate(json)));
+            }
         }
+        return changes;
     }
 }

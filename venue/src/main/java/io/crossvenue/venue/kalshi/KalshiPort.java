@@ -140,7 +140,8 @@ public final class KalshiPort implements OrderPort {
             case "GET /markets" -> query(call, id, () -> markets.markets(call));
             case "GET /events" -> query(call, id, () -> markets.events(call));
             case "GET /series/ID" -> query(call, id, () -> markets.series(id));
-            case "GET /series/fee_changes" -> query(call, id, MarketReads::feeChanges);
+            case "GET /series/fee_changes" -> query(call, id, MarketReads::seriesFeeChanges);
+            case "GET /events/fee_changes" -> query(call, id, MarketReads::eventFeeChanges);
             case "GET /exchange/status" -> query(call, id, markets::status);
             case "GET /exchange/user_data_timestamp" ->
                 query(call, id, () -> KalshiJson.object().put("as_of_time", KalshiJson.timeText(orders.asOfMicros())));

@@ -164,7 +164,13 @@ final class MarketReads {
     }
 
     /** A change of this venue's fee is never scheduled. */
-    static JsonNode feeChanges() {
+    static JsonNode eventFeeChanges() {
+        ObjectNode json = KalshiJson.object().put("cursor", "");
+        json.putArray("event_fee_changes");
+        return json;
+    }
+
+    static JsonNode seriesFeeChanges() {
         ObjectNode json = KalshiJson.object();
         json.putArray("series_fee_change_arr");
         return json;
