@@ -4,8 +4,10 @@
 
 **How it showed.** With no fault in force, the adapter held a child that takes for 135 ms. It filled 65 ms after its order's expiry.
 
-**Cause.** A request waits in `RestPool` for up to 250 ms for a free connection, whatever its order's expiry. Kalshi keeps no expiry on a child that takes, so nothing stops it there.
+**Cause.** A request waited in `RestPool` for up to 250 ms for a free connection, whatever its order's expiry. Kalshi keeps no expiry on a child that takes, so nothing stops it there.
 
-**Still open.** The adapter would have to be told each child's deadline, and drop a request that is still waiting then. That was not tried.
+**Fix.** The gateway tells the adapter for how much longer each child may leave, by the same rule that decides whether it may be written at all. `RestPool` drops a request that is still waiting then, and the child ends as rejected. A field in `VenueOrder` would have put a time that matters only once into every query and cancel.
 
-**Test.** `KalshiKnownIssuesTest.ChildOfAShortLivedOrder`, with one marked case and a control. A burst takes all 64 connections, so that the rest wait for a round trip.
+**Cost.** None. A handshake or a slow network can still delay a request that has left.
+
+**Test.** `KalshiRacesTest.ChildOfAShortLivedOrder`, with a control. A burst takes all 64 connections, so that the rest wait for a round trip.

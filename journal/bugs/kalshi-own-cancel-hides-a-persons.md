@@ -8,4 +8,4 @@
 
 **Fix.** [Only proof](../kalshi-cancels.md) lets a cancelled child's order go on. The router's cancel of a child that has ended gets 404, which proves nothing.
 
-**Test.** `KalshiKnownIssuesTest.CancelByHandInABreak`, with a control. The offer comes during the break in one case, and just after a read has shown the cancel in the other.
+**Test.** `KalshiRacesTest.CancelByHandInABreak`, with a control. The offer comes during the break in one case, and just after a read has shown the cancel in the other.

@@ -8,4 +8,4 @@
 
 **Fix.** [Only proof](../kalshi-cancels.md) lets a cancelled child's order go on. A triggered group explains nothing.
 
-**Test.** `KalshiKnownIssuesTest.CancelThatARestoreForgot`, with a control.
+**Test.** `KalshiRacesTest.CancelThatARestoreForgot`, with a control.

@@ -12,4 +12,4 @@ An event's scheduled fee was never read at all, and counted only once the stream
 
 **Cost.** One more read every 15 s for each router, and that second reading. No reading helps with a change of which Kalshi gives under 15 s of notice, until the next list: only the configured fee covers that.
 
-**Test.** `KalshiKnownIssuesTest.ScheduledFee`, and `KalshiFeedTest.aScheduledFeeCountsThoughTheFeedWasAwayAtItsTime` with the three tests after it.
+**Test.** `KalshiRacesTest.ScheduledFee`, and `KalshiFeedTest.aScheduledFeeCountsThoughTheFeedWasAwayAtItsTime` with the three tests after it.

@@ -90,11 +90,17 @@ public final class RestPool {
 
     /** The same, with a header that says what the read is for. It is no part of Kalshi's protocol, but a proxy's log or a simulated venue's record shows it. */
     public void getAbout(String subject, String uri, Consumer<RestAnswer> then) {
-        send(new Request(HttpMethod.GET, uri, subject, null, then));
+        send(new Request(HttpMethod.GET, uri, subject, null, WAIT_MAX_NS, then));
     }
 
     public void send(HttpMethod method, String uri, @Nullable JsonNode body, Consumer<RestAnswer> then) {
-        send(new Request(method, uri, "", body, then));
+        sendWithin(WAIT_MAX_NS, method, uri, body, then);
+    }
+
+    /** If no connection is free within that time, or within the pool's own limit, the answer is {@link RestAnswer#UNSENT}. */
+    public void sendWithin(
+            long waitNs, HttpMethod method, String uri, @Nullable JsonNode body, Consumer<RestAnswer> then) {
+        send(new Request(method, uri, "", body, Math.min(waitNs, WAIT_MAX_NS), then));
     }
 
     private void send(Request request) {
@@ -104,7 +110,7 @@ public final class RestPool {
             waiting.add(request);
             pump();
             if (!waiting.isEmpty()) {
-                loop.schedule(WAIT_MAX_NS, this::pump);
+                loop.schedule(request.waitNs, this::pump);
             }
         }
     }
@@ -125,12 +131,15 @@ public final class RestPool {
     }
 
     private void pump() {
-        while (!waiting.isEmpty() && loop.nowNs() - waiting.element().madeNs >= WAIT_MAX_NS) {
-            Request late = waiting.remove();
-            loop.execute(() -> answer(late, RestAnswer.UNSENT));
-        }
-        while (!waiting.isEmpty() && !idle.isEmpty()) {
-            idle.removeLast().write(waiting.remove());
+        while (!waiting.isEmpty()) {
+            if (loop.nowNs() - waiting.element().madeNs >= waiting.element().waitNs) {
+                Request late = waiting.remove();
+                loop.execute(() -> answer(late, RestAnswer.UNSENT));
+            } else if (!idle.isEmpty()) {
+                idle.removeLast().write(waiting.remove());
+            } else {
+                break;
+            }
         }
         while (!closed
                 && idle.size() + dialling < waiting.size() + spares
@@ -156,12 +165,20 @@ public final class RestPool {
         final byte[] body;
         final Consumer<RestAnswer> then;
         final long madeNs = loop.nowNs();
+        final long waitNs;
 
-        Request(HttpMethod method, String uri, String subject, @Nullable JsonNode body, Consumer<RestAnswer> then) {
+        Request(
+                HttpMethod method,
+                String uri,
+                String subject,
+                @Nullable JsonNode body,
+                long waitNs,
+                Consumer<RestAnswer> then) {
             this.method = method;
             this.uri = KalshiJson.REST_ROOT + uri;
             this.subject = subject;
             this.body = body == null ? new byte[0] : KalshiJson.bytes(body);
+            this.waitNs = waitNs;
             this.then = then;
         }
     }

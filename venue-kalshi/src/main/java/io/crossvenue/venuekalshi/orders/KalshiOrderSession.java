@@ -108,6 +108,11 @@ public final class KalshiOrderSession implements OrderSession {
 
     @Override
     public void place(VenueOrder child) {
+        place(child, Long.MAX_VALUE);
+    }
+
+    @Override
+    public void place(VenueOrder child, long writeWithinNs) {
         if (child.fence().isEmpty()) {
             // If it were lost on the way, nothing could shut it out. A quick reject would use up its order's tries.
             groups.whenMade(
@@ -131,7 +136,8 @@ public final class KalshiOrderSession implements OrderSession {
         groups.join(child, order);
         children.of(child.childId()).searchFromMicros = stream.venueMicros() - CLOCK_MARGIN_MICROS;
         children.of(child.childId()).sentHere = true;
-        writes.send(
+        writes.sendWithin(
+                writeWithinNs,
                 HttpMethod.POST,
                 ORDERS,
                 order,

@@ -1,7 +1,6 @@
 package io.crossvenue.lab.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Kill;
@@ -24,14 +23,9 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
-/**
- * Open bugs on Kalshi's protocol, each beside a control that passes. Only a bug's own symptom is asserted softly, so a marked test
- * that goes wrong in any other way still fails.
- */
-class KalshiKnownIssuesTest {
+/** Races on Kalshi's protocol, each beside a control that leaves the race out. */
+class KalshiRacesTest {
     @Nested
     class CancelThatARestoreForgot {
         private final Routers routers = Routers.onKalshi(1);
@@ -74,10 +68,8 @@ class KalshiKnownIssuesTest {
             routers.runFor(20_000);
 
             Order order = routers.order("resting");
-            assertSoftly(softly -> {
-                softly.assertThat(order.isFinal()).as("ended").isTrue();
-                softly.assertThat(order.children()).hasSize(1);
-            });
+            assertThat(order.isFinal()).as("ended").isTrue();
+            assertThat(order.children()).hasSize(1);
         }
     }
 
@@ -131,7 +123,7 @@ class KalshiKnownIssuesTest {
         private void expectTheNewFee() {
             routers.runFor(10_000);
             Order order = routers.trade("later", 100);
-            assertSoftly(softly -> softly.assertThat(order.filled()).isZero());
+            assertThat(order.filled()).isZero();
         }
     }
 
@@ -192,10 +184,8 @@ class KalshiKnownIssuesTest {
             routers.await(() -> routers.order("resting").isFinal());
 
             Order order = routers.order("resting");
-            assertSoftly(softly -> {
-                softly.assertThat(order.filled()).isZero();
-                softly.assertThat(order.stop()).isEqualTo(Stop.OPERATOR);
-            });
+            assertThat(order.filled()).isZero();
+            assertThat(order.stop()).isEqualTo(Stop.OPERATOR);
         }
     }
 
@@ -213,9 +203,6 @@ class KalshiKnownIssuesTest {
         }
 
         @Test
-        @ExpectedToFail(
-                value = "journal/bugs/kalshi-child-leaves-after-its-expiry.md",
-                withExceptions = MultipleFailuresError.class)
         void leavesByItsExpiryOrNeverIfItWaitsForAConnection() {
             expectNoLateChildInABurstOf(100);
         }
@@ -237,7 +224,7 @@ class KalshiKnownIssuesTest {
             routers.runFor(5_000);
 
             long leftLate = routers.childrenAtVenue() - leftInTime;
-            assertSoftly(softly -> softly.assertThat(leftLate).isZero());
+            assertThat(leftLate).isZero();
         }
     }
 }
