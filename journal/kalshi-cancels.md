@@ -14,7 +14,7 @@ A cancelled resting child's size is routed again only on proof that no person ca
 - It ended at or after its expiry, or in the instant when it was made.
 - Kalshi's stream names one of its own causes, such as `CloseCancel`.
 
-Any other cancel is `unexplained`, and ends its order even if the log holds a cancel of ours. If the stream reports the end while a `DELETE` is unanswered, the report waits for that answer, for at most the 5 s that any request gets. Meanwhile a query about the child is unclear, and a list settles nothing.
+Any other cancel is `unexplained`, and ends its order even if the log holds a cancel of ours. If the stream reports the end while a `DELETE` is unanswered, the report waits for that answer, for at most a second. Meanwhile a query about the child is unclear, and a list settles nothing.
 
 `CancelCauses`, the feed's record of pauses and closes, the times of triggerings, and the gateway's putting off of its own cancels are deleted.
 
@@ -35,6 +35,6 @@ Any other cancel is `unexplained`, and ends its order even if the log holds a ca
 
 - An order ends if its child's cancel gets no answer, or if its leader or session ends between that cancel and its report. So a failover ends the orders that were just then moving or being amended at Kalshi.
 - A reactivated market's orders end, unless the stream names the halt as the cause. Kalshi's documents do not say whether it does.
-- If the answer is lost but the stream's report is not, the child's end is booked up to 5 s later.
+- If the answer is lost, the child's end is booked about a second later. The first version waited the 5 s that any request gets. With two venues on Kalshi's protocol, seed 9 of 24 in the campaign then ended an expired order 3.9 s late.
 - A lost resting child is shut out a commit and a round trip later, and at worst half a second later. It costs up to 20 cancels, which is four orders' worth of tokens.
 - If both streams miss a close or a pause while a router is out of touch, the desk stops.

@@ -332,6 +332,22 @@ class KalshiFaultsTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
+    void aLostAnswerHoldsUpATradersCancelOnlyBriefly(boolean streamIsLostToo) {
+        restartVenueBehind(answer -> answer.contains("reduced_by") ? "" : answer);
+        routers.rest("resting");
+        if (streamIsLostToo) {
+            routers.play(new VenueEvent.SetFaults(Faults.NONE.with(Fault.LOST_REPORT, 1), 0.5));
+        }
+
+        routers.ask(front -> front.cancel(Routers.ANN, new OrderRef.ByKey(Routers.key("resting"))));
+        routers.runFor(2_000);
+
+        assertThat(routers.order("resting").isFinal()).isTrue();
+        assertThat(routers.order("resting").stop()).isEqualTo(Stop.TRADER);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
     void theChildrenThatShareALostOnesGroupRestAgain(boolean underTheNextLeader) {
         routers.runFor(10_000);
         IntStream.range(0, 10).forEach(i -> routers.rest("o" + i));

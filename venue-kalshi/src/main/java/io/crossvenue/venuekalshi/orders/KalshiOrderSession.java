@@ -77,7 +77,7 @@ public final class KalshiOrderSession implements OrderSession {
         jitter = new SplittableRandom(name.hashCode() + account.loop().nowNs());
         children = new KnownChildren(name);
         groups = new OrderGroups(account.loop(), name, writes, reads.pool);
-        news = new OrderNews(children, groups);
+        news = new OrderNews(account.loop(), children, groups);
         queries = new OrderQueries(reads, children, groups, news, router);
         lists = new AccountLists(reads, children, news, router);
     }
@@ -173,20 +173,28 @@ public final class KalshiOrderSession implements OrderSession {
         child.removedHere |= answer.ok()
                 && answer.body().path("order_id").asText("").equals(child.orderId)
                 && answer.body().path("reduced_by").asDouble() > 0;
-        KalshiOrder held = child.heldEnd;
-        child.heldEnd = null;
-        if (held != null) {
-            changed(held);
+        if (child.heldEnd != null) {
+            reportHeldEnd(child);
         } else if (!answer.ok()) {
             router.report(new VenueReport.Unclear(
                     child.childId, stream.venueMicros(), VenueReport.About.CANCEL, trouble(answer)));
         }
     }
 
+    private void reportHeldEnd(KnownChildren.Known child) {
+        KalshiOrder held = child.heldEnd;
+        child.heldEnd = null;
+        if (held != null && !writes.isClosed()) {
+            changed(held);
+        }
+    }
+
     /** The stream has told of the order. */
     private void changed(KalshiOrder order) {
         if (news.proofAwaited(order)) {
-            news.learn(order).heldEnd = order;
+            KnownChildren.Known child = news.learn(order);
+            child.heldEnd = order;
+            account.loop().schedule(OrderNews.PROOF_AWAITED_NS, () -> reportHeldEnd(child));
         } else {
             long atMicros = order.updatedMicros() == 0 ? stream.venueMicros() : order.updatedMicros();
             router.report(news.found(order, atMicros, 0, atMicros));

@@ -44,6 +44,10 @@ final class KnownChildren {
         @Nullable
         KalshiOrder heldEnd;
 
+        /** Until when its end waits for that answer. It is set when the end is first seen. */
+        @Nullable
+        Long proofDueNs;
+
         /** Searches have not found it among the orders from before this time on the venue's clock; 0 if nothing is known. */
         long searchFromMicros;
         /** If it was not held up on its way, Kalshi had it by this time. 0 if that is not known, or has been searched. */

@@ -1,12 +1,15 @@
 package io.crossvenue.venuekalshi.orders;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.crossvenue.core.Time;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.venue.ListedChild;
 import io.crossvenue.core.venue.VenueReport;
+import io.crossvenue.platform.Loop;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -14,13 +17,18 @@ import org.jspecify.annotations.Nullable;
 final class OrderNews {
     private static final int FILL_IDS_KEPT = 20_000;
 
+    /** An answer that trails its order's end by more counts as lost, so that it cannot hold up a trader's cancel or an expiry. */
+    static final long PROOF_AWAITED_NS = 1_000 * Time.MILLIS;
+
+    private final Loop loop;
     private final KnownChildren children;
     private final OrderGroups groups;
 
     /** The account's latest fills, other shards' too, so that a list of fills costs nothing more when none was missed. */
     private final Set<String> fillIds = new LinkedHashSet<>();
 
-    OrderNews(KnownChildren children, OrderGroups groups) {
+    OrderNews(Loop loop, KnownChildren children, OrderGroups groups) {
+        this.loop = loop;
         this.children = children;
         this.groups = groups;
     }
@@ -57,7 +65,11 @@ final class OrderNews {
     /** Whether the answer to a cancel may yet prove that this session removed the order. The router must not hear of its end until then. */
     boolean proofAwaited(KalshiOrder order) {
         KnownChildren.Known child = learn(order);
-        return order.unexplained() && !child.removedHere && child.cancelsUnanswered > 0;
+        if (!order.unexplained() || child.removedHere || child.cancelsUnanswered == 0) {
+            return false;
+        }
+        child.proofDueNs = Objects.requireNonNullElse(child.proofDueNs, loop.nowNs() + PROOF_AWAITED_NS);
+        return loop.nowNs() - child.proofDueNs < 0;
     }
 
     ListedChild listed(KalshiOrder order) {
