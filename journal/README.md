@@ -58,6 +58,7 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [Elections](elections.md)
 - [Noticing a silent leader](failure-detection.md)
 - [No election on a full machine](elections-under-load.md)
+- [Leaving a leader whose disk holds up commits](slow-leader-disk.md)
 - [Planning ahead of the log](ledger-ahead.md)
 - [Syncing the log](log-sync.md)
 - [Whose clock decides](majority-clock.md)

@@ -19,6 +19,7 @@ import io.crossvenue.replication.log.LogFolder;
 import io.crossvenue.replication.log.LogFormat;
 import io.crossvenue.replication.log.ReplicaCopy;
 import io.crossvenue.replication.log.Snapshot;
+import io.crossvenue.replication.log.SyncTimes;
 import io.crossvenue.replication.log.Witness;
 import io.crossvenue.replication.log.WitnessNote;
 import io.crossvenue.replication.peer.Heartbeats;
@@ -40,7 +41,6 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -69,7 +69,7 @@ public final class Replication implements AutoCloseable {
     private final Vouches vouches;
     private final List<ShardReplica> replicas = new CopyOnWriteArrayList<>();
     private final List<Consumer<String>> awaitingIdentity = new ArrayList<>();
-    private final AtomicLong quickestSyncNs = new AtomicLong(Long.MAX_VALUE);
+    private final SyncTimes syncTimes;
     private volatile boolean cold;
     private volatile long seat;
     private volatile @Nullable String cluster;
@@ -98,6 +98,7 @@ public final class Replication implements AutoCloseable {
         this.dataDir = dataDir;
         this.witnessDir = witnessDir;
         this.options = options;
+        syncTimes = new SyncTimes(membership.shards());
         folder = new DataFolder(host.disk(), dataDir, membership);
         portLoop = host.newLoop("peers");
         diskWorker = new DiskWorker(host, portLoop, "identity");
@@ -199,10 +200,9 @@ public final class Replication implements AutoCloseable {
         vouches.without(router);
     }
 
-    /** The quickest sync of a log since the last call, which a busy thread cannot lengthen; 0 if there was none. */
+    /** See {@link SyncTimes#take}. */
     public long takeSyncNs() {
-        long tookNs = quickestSyncNs.getAndSet(Long.MAX_VALUE);
-        return tookNs == Long.MAX_VALUE ? 0 : tookNs;
+        return syncTimes.take();
     }
 
     /** While its code is cold, this router asks for no shard back. It may still be elected. Any thread may call it. */
@@ -276,7 +276,7 @@ public final class Replication implements AutoCloseable {
                 witness(identity, shard),
                 machine,
                 () -> cold,
-                tookNs -> quickestSyncNs.accumulateAndGet(tookNs, Math::min));
+                syncTimes);
         replicas.add(replica);
         replica.start();
         return replica;

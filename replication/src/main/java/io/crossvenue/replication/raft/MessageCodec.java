@@ -8,7 +8,9 @@ import io.crossvenue.replication.log.Position;
 import io.crossvenue.replication.log.RaftEntry;
 import io.crossvenue.replication.raft.ReplicaMessage.Append;
 import io.crossvenue.replication.raft.ReplicaMessage.Appended;
+import io.crossvenue.replication.raft.ReplicaMessage.CheckDisk;
 import io.crossvenue.replication.raft.ReplicaMessage.Committed;
+import io.crossvenue.replication.raft.ReplicaMessage.DiskChecked;
 import io.crossvenue.replication.raft.ReplicaMessage.GetReady;
 import io.crossvenue.replication.raft.ReplicaMessage.Greeting;
 import io.crossvenue.replication.raft.ReplicaMessage.Known;
@@ -43,6 +45,8 @@ final class MessageCodec {
     private static final byte LOG_TAIL = 13;
     private static final byte SUCCESSORS = 14;
     private static final byte GET_READY = 15;
+    private static final byte CHECK_DISK = 16;
+    private static final byte DISK_CHECKED = 17;
     /** An append's fields before its entries. No other message is longer, before its lists. */
     private static final int FIXED_BYTES = 1 + Integer.BYTES + Position.BYTES + 3 * Long.BYTES;
 
@@ -113,6 +117,10 @@ final class MessageCodec {
             to.put(RECLAIM);
         } else if (message instanceof GetReady) {
             to.put(GET_READY);
+        } else if (message instanceof CheckDisk m) {
+            to.put(CHECK_DISK).put(BinaryFields.flag(m.majority())).putLong(m.askedAtNs());
+        } else if (message instanceof DiskChecked m) {
+            to.put(DISK_CHECKED).put(BinaryFields.flag(m.majority())).putLong(m.askedAtNs());
         } else if (message instanceof Known m) {
             to.put(KNOWN).putInt(m.generations().size());
             m.generations().forEach(to::putLong);
@@ -155,6 +163,8 @@ final class MessageCodec {
                         BinaryFields.naturalLong(from), BinaryFields.naturalLong(from), BinaryFields.natural(from));
             case RECLAIM -> new Reclaim();
             case GET_READY -> new GetReady();
+            case CHECK_DISK -> new CheckDisk(BinaryFields.flag(from), from.getLong());
+            case DISK_CHECKED -> new DiskChecked(BinaryFields.flag(from), from.getLong());
             case KNOWN ->
                 new Known(
                         Stream.generate(() -> BinaryFields.naturalLong(from))

@@ -43,7 +43,7 @@ public final class PreferredLeader {
         return readyBeats == waitBeats - ReplicaGroup.BEATS_IN_TIMEOUT;
     }
 
-    /** The operator has moved leadership away, and probably means to stop this router. */
+    /** The lead has left this router for its slow disk, or because an operator probably means to stop it. */
     void holdBack() {
         readyBeats = 0;
         waitBeats = WAIT_BEATS_MAX;

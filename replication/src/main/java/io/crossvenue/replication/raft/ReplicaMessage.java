@@ -52,6 +52,17 @@ sealed interface ReplicaMessage {
     /** The leader asks a follower whose log ends here to stand at once. */
     record TakeOver(int term, Position last) implements ReplicaMessage {}
 
+    /**
+     * Asks the receiver to sync a write now. See {@link DiskChecks}.
+     *
+     * @param majority whether the receiver must also get enough others to do so for a majority without the sender
+     * @param askedAtNs by the leader's clock, which is the only one to read it
+     */
+    record CheckDisk(boolean majority, long askedAtNs) implements ReplicaMessage {}
+
+    /** Answers a {@link CheckDisk} with the same fields. */
+    record DiskChecked(boolean majority, long askedAtNs) implements ReplicaMessage {}
+
     /** The sender no longer has the entries that the receiver needs, but has a snapshot to fetch. */
     record Offer(Position snapshot) implements ReplicaMessage {}
 

@@ -24,6 +24,9 @@
  *       It may try again after a minute, and waits four times as long after each failure. So if a venue refuses
  *       everyone, the lead comes to rest.
  *   <li>If its log cannot be written, or a write has taken 3 s, it hands over. No replica is ready in that state.
+ *   <li>If commits have waited 250 ms for its own disk, as when it is also cut off from a follower, it asks the
+ *       followers to sync a write. It hands over to one that does so within 100 ms, together with a majority that
+ *       leaves it out. If there is none, it leads on.
  *   <li>If it cannot dial most of the shard's routers, it has not heard their clocks. It is then not ready, and hands
  *       over half a second after its election. So does a new cluster's router that lacks {@code first-desk}.
  *   <li>If another replica would have saved each order 5 ms in five of the last ten seconds, it hands over. Routers
@@ -31,7 +34,7 @@
  *       which the leader is overloaded do not count, and a slow router is the last choice as a successor. Each such
  *       handover doubles the least time that this router next leads, from 5 s to 5 minutes.
  *   <li>With several shards, a shard's first replica asks for the lead once it has been fit for 10 s. That wait doubles
- *       each time up to 5 minutes, and is 5 minutes after {@code admin handover}.
+ *       each time up to 5 minutes, and is 5 minutes after {@code admin handover} or after commits waited for its disk.
  * </ul>
  *
  * <p>Cold code stalls, so the limits of 200 to 300 ms are four times as long in a process's first 5 s and a term's

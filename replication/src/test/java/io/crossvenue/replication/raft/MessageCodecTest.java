@@ -36,6 +36,8 @@ class MessageCodecTest {
                 new ReplicaMessage.Known(
                         List.of(7L, 8L, 9L), LossWarnings.of(new LossWarning(LossWarning.Kind.LOSS, 5, "lost"))),
                 new ReplicaMessage.GetReady(),
+                new ReplicaMessage.CheckDisk(true, -4),
+                new ReplicaMessage.DiskChecked(false, 4),
                 new ReplicaMessage.Reclaim());
     }
 

@@ -17,6 +17,7 @@ import io.crossvenue.replication.log.Position;
 import io.crossvenue.replication.log.RaftEntry;
 import io.crossvenue.replication.log.ReplicaCopy;
 import io.crossvenue.replication.log.Snapshot;
+import io.crossvenue.replication.log.SyncTimes;
 import io.crossvenue.replication.log.Witness;
 import io.crossvenue.replication.raft.ReplicaMessage.VoteKind;
 import io.crossvenue.virtual.Halt;
@@ -59,6 +60,7 @@ class MicroRaftNodeTest {
                 folder,
                 new DiskWorker(host, loop, "files"),
                 new Witness(host.memory(), Path.of("/shm"), "TESTTEST", 0, 0),
+                new SyncTimes(1),
                 format.emptyLog(),
                 folder.install(new ReplicaCopy(Snapshot.NONE, format.emptyLog()), 0));
         Applier applier = new Applier(
