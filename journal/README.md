@@ -62,6 +62,7 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [Planning ahead of the log](ledger-ahead.md)
 - [Syncing the log](log-sync.md)
 - [Whose clock decides](majority-clock.md)
+- [Recovering from a router that a shard has left](late-leavers.md)
 - [Recovering from a working majority](majority-recovery.md)
 - [Telling which history a log or an archive is from](one-history.md)
 - [Moving replicas while trading](placement.md)

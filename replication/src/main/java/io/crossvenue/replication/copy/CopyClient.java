@@ -48,6 +48,11 @@ public final class CopyClient {
         port.dial(router, group.service(CopyServer.SERVICE), group.loop(), new Download(withLog, then));
     }
 
+    /** The same, for the log that a router kept when the shard left it. That of a router which never had it is empty. */
+    public void fetchFormer(int router, Consumer<Optional<ReplicaCopy>> then) {
+        port.dial(router, group.serviceOfEpoch(CopyServer.FORMER_SERVICE), group.loop(), new Download(true, then));
+    }
+
     private final class Download implements Link.Handler {
         private final boolean withLog;
         private final Consumer<Optional<ReplicaCopy>> then;

@@ -7,6 +7,7 @@ import io.crossvenue.replication.log.LogFolder;
 import io.crossvenue.replication.peer.Link;
 import io.crossvenue.replication.peer.PeerPort;
 import java.nio.ByteBuffer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,15 +16,16 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CopyServer implements Link.Handler {
     static final String SERVICE = "copy";
+    static final String FORMER_SERVICE = "former-copy";
     private static final int PIECE_BYTES = 512 << 10;
 
-    private final LogFolder folder;
+    private final Supplier<LogFolder> folder;
     private final DiskWorker diskWorker;
     private volatile @Nullable Link link;
     private @Nullable ByteBuffer rest;
     private boolean asked;
 
-    private CopyServer(LogFolder folder, DiskWorker diskWorker) {
+    private CopyServer(Supplier<LogFolder> folder, DiskWorker diskWorker) {
         this.folder = folder;
         this.diskWorker = diskWorker;
     }
@@ -31,7 +33,19 @@ public final class CopyServer implements Link.Handler {
     /** It takes the place of any that serves the folder of an earlier stay of the shard. */
     public static void serve(ReplicaGroup group, PeerPort peers, LogFolder folder, DiskWorker diskWorker) {
         peers.withdraw(group.service(SERVICE));
-        peers.serve(group.service(SERVICE), group.loop(), () -> new CopyServer(folder, diskWorker));
+        peers.serve(group.service(SERVICE), group.loop(), () -> new CopyServer(() -> folder, diskWorker));
+    }
+
+    /**
+     * For a router that has no replica in the group's epoch. Returns the service's name, by which to withdraw it.
+     *
+     * @param folder finds, on the worker, where the router last had the shard
+     */
+    public static String serveFormer(
+            ReplicaGroup group, PeerPort peers, Supplier<LogFolder> folder, DiskWorker diskWorker) {
+        String service = group.serviceOfEpoch(FORMER_SERVICE);
+        peers.serve(service, group.loop(), () -> new CopyServer(folder, diskWorker));
+        return service;
     }
 
     @Override
@@ -46,7 +60,7 @@ public final class CopyServer implements Link.Handler {
             sendPiece();
         } else {
             asked = true;
-            diskWorker.get(() -> link == null ? new byte[0] : folder.format().encode(folder.copy(withLog)), bytes -> {
+            diskWorker.get(() -> link == null ? new byte[0] : read(withLog), bytes -> {
                 rest = ByteBuffer.wrap(bytes);
                 sendPiece();
             });
@@ -56,6 +70,11 @@ public final class CopyServer implements Link.Handler {
     @Override
     public void closed() {
         link = null;
+    }
+
+    private byte[] read(boolean withLog) {
+        LogFolder found = folder.get();
+        return found.format().encode(found.copy(withLog));
     }
 
     /** A piece begins with a flag that says whether it is the last. */

@@ -9,6 +9,7 @@ import io.crossvenue.replication.peer.Identity;
 import io.crossvenue.replication.placement.PlacementFormat;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
@@ -203,6 +204,18 @@ final class DataFolder implements AutoCloseable {
 
     Path setAsideAt(int shard, long epoch) {
         return path.resolve("moved-shard-" + shard + "-" + epoch);
+    }
+
+    /** The shard's folder, or else the one that was last set aside. It need not exist. */
+    Path lastFolderOf(int shard) {
+        Pattern aside = Pattern.compile("moved-shard-" + shard + "-([0-9]{1,18})(-again)*");
+        return disk.list(path).stream()
+                .map(aside::matcher)
+                .filter(name -> name.matches() && !holdsReplica(shard))
+                .max(Comparator.comparingLong((Matcher name) -> Long.parseLong(name.group(1)))
+                        .thenComparing(name -> name.group()))
+                .map(name -> path.resolve(name.group()))
+                .orElse(path.resolve("shard-" + shard));
     }
 
     boolean holdsReplica(int shard) {

@@ -208,8 +208,13 @@ final class ReplicaStart {
         Heir heir = Heir.notedBy(witness);
         if (heir != null && isNewcomer(heir, found)) {
             waitingFor = "the log of the shard's former replicas";
-            inheritance = new Inheritance(group, port, copies, heir, copy -> inherited(copy, stored));
-            inheritance.start(() -> recover(found));
+            inheritance = new Inheritance(group, port, copies, heir, bequest -> inherited(bequest, stored));
+            if (heir.hasSpoken()) {
+                inheritance.start(() -> {});
+                recover(found);
+            } else {
+                inheritance.start(() -> recover(found));
+            }
         } else {
             recover(found);
             deposits.askBack(testimony -> witnessReturned(testimony, found));
@@ -248,11 +253,37 @@ final class ReplicaStart {
     }
 
     /** It may come late, while a recovery waits for a replica that is down. */
-    private void inherited(ReplicaCopy copy, StoredLog before) {
-        if (recovery == null || !recovery.hasSpoken()) {
+    private void inherited(Inheritance.Bequest bequest, StoredLog before) {
+        Heir heir = Heir.notedBy(witness);
+        if (heir != null && !heir.hasSpoken() && bequest.mayGoOn()) {
             giveUpJoining();
-            newRecovery(new StoredLog(copy, 0, StoredLog.Condition.INTACT), before)
+            newRecovery(new StoredLog(bequest.copy(), 0, StoredLog.Condition.INTACT), before)
                     .carryOn();
+        } else if (before.condition() == StoredLog.Condition.EMPTY) {
+            if (recovery == null) {
+                recover(new Found(before, null));
+            }
+            recoverFromBequestIfNeeded(bequest, before);
+        }
+    }
+
+    /**
+     * An empty newcomer counts as a lost disk. If that is one too many, it starts again with the bequest in its folder, as if
+     * an operator had put its rank's disk back.
+     */
+    private void recoverFromBequestIfNeeded(Inheritance.Bequest bequest, StoredLog before) {
+        Heir heir = Heir.notedBy(witness);
+        if (heir == null || inheritance == null || recovery == null) {
+            return;
+        }
+        if (!recovery.awaitsAVouch()) {
+            group.loop().schedule(group.beatNs(), ifCurrent(() -> recoverFromBequestIfNeeded(bequest, before)));
+        } else if (heir.directlyFollows(bequest.generation())) {
+            LOG.info("Shard {}: recovering with the log of its former replicas, which came late", group.shard());
+            attempt.incrementAndGet();
+            giveUpJoining();
+            waitingFor = "its log to be written";
+            onDisk(() -> folder.install(bequest.copy(), before.serial()), serial -> load());
         }
     }
 

@@ -339,6 +339,8 @@ public final class Replication implements AutoCloseable {
         for (int shard = 0; shard < membership.shards(); shard++) {
             if (!placement.replicasOf(shard).contains(membership.self())) {
                 clearMovedReplica(identity, shard);
+            } else if (folder.holdsReplica(shard)) {
+                new Bequests(group(shard, portLoop), port, witness(identity, shard)).renewAfterAReboot();
             }
         }
     }
@@ -361,6 +363,16 @@ public final class Replication implements AutoCloseable {
         } else {
             bequests.discard();
         }
+    }
+
+    private void serveFormerReplicas(String identity) {
+        FormerReplicas former = new FormerReplicas(
+                port, shard -> new LogFolder(host.disk(), folder.lastFolderOf(shard), format(identity, shard)));
+        portLoop.execute(() -> port.placement()
+                .follow(
+                        portLoop,
+                        placement -> IntStream.range(0, membership.shards())
+                                .forEach(shard -> former.place(group(shard, portLoop)))));
     }
 
     /** It comes before the placement is stored, so that no restart finds this router a newcomer without its title. */
@@ -388,6 +400,7 @@ public final class Replication implements AutoCloseable {
 
     private void identify(Identity identity) {
         clearMovedReplicas(identity.cluster());
+        serveFormerReplicas(identity.cluster());
         seat = identity.seat();
         port.identify(identity);
         synchronized (awaitingIdentity) {

@@ -83,6 +83,13 @@ public final class Bequests {
         }
     }
 
+    /** Call it when the router starts. A reboot has lost the will, but no step that the disk has yet to hear of has an heir. */
+    public void renewAfterAReboot() {
+        if (will == null) {
+            beginLife();
+        }
+    }
+
     /** Whether the replica last voted before the shard's newest step, and has not yet left. */
     public boolean isDue() {
         return will != null && will.last == null && will.epoch < epoch();
@@ -97,12 +104,18 @@ public final class Bequests {
         }
     }
 
-    /** The same, for a replica that was not running at the step. It leaves nothing unless its witness vouches for its log. */
+    /** The same, for a replica that was not running at the step. It leaves nothing if its log is known to be short. */
     public void leave(StoredLog stored) {
         Witness.Testimony testimony = witness.read();
-        if (will != null && testimony != null && testimony.vouchesFor(stored, will.rank)) {
-            LogBatch log = stored.copy().log();
-            leave(DurableState.voting(testimony.generation(), log.hardState(), log.last()));
+        LogBatch log = stored.copy().log();
+        if (will == null) {
+            return;
+        }
+        long generation = log.hardState().generation(will.rank);
+        if (testimony != null && testimony.vouchesFor(stored, will.rank)) {
+            leave(DurableState.voting(generation, log.hardState(), log.last()));
+        } else if (testimony == null && stored.condition() == StoredLog.Condition.INTACT) {
+            leave(DurableState.unwitnessed(generation, log.hardState(), log.last(), stored.condition()));
         }
     }
 

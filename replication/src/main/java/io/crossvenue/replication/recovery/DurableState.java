@@ -50,6 +50,11 @@ public record DurableState(
                 generation, hardState, last, StoredLog.Condition.INTACT, Position.START, 0, Phase.VOTING);
     }
 
+    static DurableState unwitnessed(
+            long generation, HardState hardState, Position last, StoredLog.Condition condition) {
+        return new DurableState(generation, hardState, last, condition, Position.START, 0, Phase.UNWITNESSED);
+    }
+
     public DurableState declaring(long loss) {
         return new DurableState(generation, hardState, last, condition, witnessed, witnessedCommitIndex, phase, loss);
     }

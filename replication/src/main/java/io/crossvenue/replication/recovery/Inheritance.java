@@ -29,7 +29,7 @@ public final class Inheritance {
     private final ReplicaGroup group;
     private final PeerPort port;
     private final CopyClient copies;
-    private final Consumer<ReplicaCopy> onInherited;
+    private final Consumer<Bequest> onInherited;
     private final String service;
     private final boolean rankIsNew;
     private final List<Integer> givers;
@@ -41,8 +41,16 @@ public final class Inheritance {
     private boolean asking;
     private boolean abandoned;
 
+    /**
+     * What the givers had.
+     *
+     * @param generation that of the life which the log is from
+     * @param mayGoOn false if no witness vouched for the log, or the rank has had a later life. Only a recovery may then use it.
+     */
+    public record Bequest(ReplicaCopy copy, long generation, boolean mayGoOn) {}
+
     public Inheritance(
-            ReplicaGroup group, PeerPort port, CopyClient copies, Heir title, Consumer<ReplicaCopy> onInherited) {
+            ReplicaGroup group, PeerPort port, CopyClient copies, Heir title, Consumer<Bequest> onInherited) {
         this.group = group;
         this.port = port;
         this.copies = copies;
@@ -112,18 +120,16 @@ public final class Inheritance {
                 .map(DurableState::hardState)
                 .reduce(source.getValue().hardState(), this::merged)
                 .withGeneration(group.rank(), generation);
-        if (known.generation(group.rank()) > generation) {
-            beLateIn(0); // The rank has had a later life, whose promises only a recovery can find.
-            return;
-        }
-        beLateIn(COPY_WITHIN_NS);
+        boolean mayGoOn = known.generation(group.rank()) == generation
+                && source.getValue().phase() == DurableState.Phase.VOTING;
+        beLateIn(mayGoOn ? COPY_WITHIN_NS : 0);
         copies.fetch(source.getKey(), true, copy -> {
             if (abandoned) {
                 return;
             }
             if (copy.isPresent() && !newest.isAfter(copy.get().log().last())) {
                 abandon();
-                onInherited.accept(copy.get().with(known));
+                onInherited.accept(new Bequest(copy.get().with(known), generation, mayGoOn));
             } else {
                 // Another giver may serve. A recovery would count this replica as a lost disk.
                 beLateIn(++failedCopies < givers.size() ? group.timeoutNs() + ANSWER_WITHIN_NS : 0);

@@ -24,6 +24,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,6 +55,7 @@ public final class Recovery implements RecoveryResponder.Source {
     private final List<Integer> vouched = new ArrayList<>();
 
     private final RecoveryRounds rounds;
+    private final FormerLogs formerLogs;
     private final StoredLog own;
     private final Witness witness;
     private final Witness.@Nullable Testimony testimony;
@@ -81,6 +83,13 @@ public final class Recovery implements RecoveryResponder.Source {
     /** What that was when the last verdict had an objection. */
     private long lossWhenObjected = Long.MAX_VALUE;
 
+    /** Where its own log ends, or a former replica's once it has chosen that. Peers then take no less. */
+    private Position last;
+
+    /** The newest log that any peer has told of, even if it has died since. */
+    private Position newestHeard = Position.START;
+
+    private boolean neededAVouch;
     private String waitingFor = "";
 
     /** @param onChosen told once what to install. Until it is installed, this goes on answering peers. */
@@ -102,6 +111,8 @@ public final class Recovery implements RecoveryResponder.Source {
         this.startedNs = group.loop().nowNs();
         this.hardState = own.copy().log().hardState();
         this.heardWarnings = hardState.lossWarnings();
+        this.formerLogs = new FormerLogs(group, port, copies);
+        this.last = own.copy().log().last();
         this.rounds = new RecoveryRounds(group, this::generationOf, new Answers());
         if (testimony != null) {
             raiseTerm(testimony.term());
@@ -120,9 +131,9 @@ public final class Recovery implements RecoveryResponder.Source {
         choose(own.copy(), ReplicationEvent.INHERITED);
     }
 
-    /** Whether a peer may rely on what this has claimed or answered. */
-    public boolean hasSpoken() {
-        return claim > 0 || answered;
+    /** Whether too many disks are lost, and no operator has given any word, here or elsewhere. */
+    public boolean awaitsAVouch() {
+        return neededAVouch && vouched.isEmpty() && newestDeclaredLoss <= lossWhenObjected;
     }
 
     /** Whether it has made a claim or taken one. No recovery ends on answers to a question without one. */
@@ -184,7 +195,7 @@ public final class Recovery implements RecoveryResponder.Source {
         tookAClaim |= question.claim() > 0;
         // A fellow newcomer that has claimed nothing relies on nothing, and must not cost this one its inheritance.
         if (!answered && (question.claim() > 0 || !group.placement().joining().contains(router))) {
-            Heir.renounce(witness);
+            Heir.noteAnswer(witness);
             answered = true;
         }
         reply.accept(durableState().declaring(declaredLoss));
@@ -206,7 +217,7 @@ public final class Recovery implements RecoveryResponder.Source {
             return new DurableState(
                     generation,
                     hardState,
-                    log.last(),
+                    last,
                     own.condition(),
                     testimony.last(),
                     testimony.commitIndex(),
@@ -216,8 +227,7 @@ public final class Recovery implements RecoveryResponder.Source {
         StoredLog.Condition condition = port.wasReplaced() && own.condition() == StoredLog.Condition.INTACT
                 ? StoredLog.Condition.DAMAGED
                 : own.condition();
-        return new DurableState(
-                generation, hardState, log.last(), condition, Position.START, 0, DurableState.Phase.UNWITNESSED);
+        return DurableState.unwitnessed(generation, hardState, last, condition);
     }
 
     private void ask() {
@@ -237,11 +247,11 @@ public final class Recovery implements RecoveryResponder.Source {
         RecoveryResponses confirmed = responses(rounds.confirmations());
         if (claim == 0 || generationOf(group.self()) > claim) {
             if (all.allowsAClaim() || (claim == 0 && awaitedByPeer)) {
-                Heir.renounce(witness);
                 WitnessDeposits.dropAll(group, witness);
                 witness.retire(); // Its generation is about to be shut out, even if the right disk is then put back.
                 witnessOutlived |= testimony != null && generationOf(group.self()) > testimony.generation();
                 claim = Generations.claimAbove(generationOf(group.self()), wallMicros(), random);
+                Heir.noteClaim(witness, generationOf(group.self()), claim);
                 hardState = hardState.withGeneration(group.rank(), claim);
                 ask();
             }
@@ -274,6 +284,7 @@ public final class Recovery implements RecoveryResponder.Source {
         Optional<RecoveryDecision.Objection> objection = acceptedElsewhere
                 ? decision.objection(Set.of(group.self()))
                 : awaitWordFrom(mayHold).or(() -> decision.objection(Set.copyOf(vouched)));
+        neededAVouch = objection.isPresent() && decision.needsAVouch();
         if (objection.isPresent()) {
             lossWhenObjected = newestDeclaredLoss;
             group.count(objection.get().event());
@@ -298,7 +309,17 @@ public final class Recovery implements RecoveryResponder.Source {
             hardState = hardState.withGeneration(
                     group.rankOf(router), Generations.writeOff(generationOf(router), wallMicros()));
         }
-        take(decision);
+        Optional<ReplicaCopy> former = formerLogs
+                .newestOf(router -> decision.needsAVouch() && !vouched.contains(router))
+                .filter(copy -> copy.log().last().isAfter(decision.newest()))
+                // All must go on with one history, so this goes no further than the peer that had the operator's word.
+                .filter(copy -> !acceptedElsewhere || !copy.log().last().isAfter(newestHeard));
+        if (former.isPresent()) {
+            last = former.get().log().last();
+            choose(former.get(), ReplicationEvent.RECOVERED_PEER_LOG);
+        } else {
+            take(decision);
+        }
     }
 
     /** A shard with one replica never moves. */
@@ -317,10 +338,15 @@ public final class Recovery implements RecoveryResponder.Source {
         }
     }
 
-    /** The routers that may have got a replica since, for all that this one knows. Any one could hold the newest log. */
+    /**
+     * The routers that may have got a replica since, for all that this one knows. Before a loss is accepted, so too those that
+     * may have had one earlier. Any one could hold the newest log.
+     */
     private List<Integer> mayHoldTheShard(RecoveryDecision decision) {
-        List<Integer> unheard = port.yetToTellPlacement().stream()
+        List<Integer> former = decision.needsAVouch() ? formerLogs.askTheUnheard() : List.of();
+        List<Integer> unheard = Stream.concat(port.yetToTellPlacement().stream(), former.stream())
                 .filter(router -> !group.isPeer(router))
+                .distinct()
                 .toList();
         return decision.mayLackEntries() ? unheard : List.of();
     }
@@ -331,10 +357,13 @@ public final class Recovery implements RecoveryResponder.Source {
         if (awaited.isEmpty()) {
             return Optional.empty();
         }
+        String word = port.yetToTellPlacement().stream().anyMatch(awaited::contains)
+                ? "word of where the replicas are, since they may have moved after this disk was copied, from "
+                : "any log that was left behind when the shard moved, from ";
+        boolean onTheirWay = awaited.stream().allMatch(router -> formerLogs.isOnItsWay(router) && port.hears(router));
         return Optional.of(new RecoveryDecision.Objection(
                 ReplicationEvent.PLACEMENT_UNPROVEN,
-                "word of where the replicas are, since they may have moved after this disk was copied, from "
-                        + NextStep.orGoOnWithout(port.explain(awaited))));
+                word + (onTheirWay ? "routers " + awaited : NextStep.orGoOnWithout(port.explain(awaited)))));
     }
 
     private void take(RecoveryDecision decision) {
@@ -401,6 +430,7 @@ public final class Recovery implements RecoveryResponder.Source {
             raiseTerm(Math.max(
                     durableState.hardState().term(), durableState.last().term()));
             heardWarnings = heardWarnings.merge(durableState.hardState().lossWarnings());
+            newestHeard = durableState.last().isAfter(newestHeard) ? durableState.last() : newestHeard;
             newestDeclaredLoss = Math.max(newestDeclaredLoss, durableState.declaredLoss());
             if (asking) {
                 hardState = hardState.withOnly(hardState.lossWarnings().followedBy(heardWarnings));

@@ -133,6 +133,11 @@ final class RecoveryDecision {
         return Optional.of(new LossWarning(LossWarning.Kind.LOSS, serial, text));
     }
 
+    /** Whether entries may be missing, and only an operator's word lets the recovery go on. */
+    boolean needsAVouch() {
+        return mayLackEntries() && (!absent.isEmpty() || objection(Set.of()).isPresent());
+    }
+
     /** An entry was committed on a majority, so it can be missing only if a majority may have lost it. */
     boolean mayLackEntries() {
         return unproven().size() >= group.majority();

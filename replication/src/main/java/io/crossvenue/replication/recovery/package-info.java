@@ -19,6 +19,10 @@
  *       bring back a move that the restore undid.
  * </ul>
  *
+ * <p>A newcomer's empty folder counts as a lost disk. If that is one too many, and its rank has provably not voted since the
+ * leaver did, it recovers with the leaver's log as its own. Before any loss is accepted, every router outside the shard must
+ * hand over the log that it last had, or be vouched away, and the newest log is taken.
+ *
  * <p>A recovery that cannot prove its log whole warns the leader. Warnings go with their log, so a disk from before a
  * restore does not repeat those of its history.
  */

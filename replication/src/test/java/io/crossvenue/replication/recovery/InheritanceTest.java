@@ -133,7 +133,11 @@ class InheritanceTest {
         PeerPort port = port(group);
         CopyClient copies = new CopyClient(group, port, FORMAT, worker(group));
         group.loop()
-                .execute(() -> new Inheritance(group, port, copies, new Heir(1, 7, former), inherited::add)
+                .execute(() -> new Inheritance(group, port, copies, new Heir(1, 7, former), bequest -> {
+                            if (bequest.mayGoOn()) {
+                                inherited.add(bequest.copy());
+                            }
+                        })
                         .start(() -> late++));
         world.runFor(Duration.ofSeconds(5));
     }

@@ -101,7 +101,7 @@ class RecoveryRoundsTest {
 
         assertThat(chosen).isEmpty();
         assertThat(recovery.waitingFor()).startsWith("routers [2]");
-        assertThat(recovery.hasSpoken()).isTrue();
+        assertThat(recovery.hasPromised()).isTrue();
     }
 
     private static DurableState durableState(HardState hardState, Position last) {
