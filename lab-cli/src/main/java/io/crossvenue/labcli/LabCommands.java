@@ -19,6 +19,7 @@ public final class LabCommands implements ExtraCommands {
                 CallsCommand.class,
                 BystanderCommand.class,
                 AuditCommand.class,
+                BreakdownCommand.class,
                 VenueCommand.class,
                 LoadCommand.class);
     }

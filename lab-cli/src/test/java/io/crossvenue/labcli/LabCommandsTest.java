@@ -83,6 +83,8 @@ class LabCommandsTest {
         assertThat(report.path("elections").asInt()).isPositive();
         assertThat(report.path("byInterface").fieldNames()).toIterable().containsExactly("fix", "http");
         assertThat(processesIn(out)).isEmpty();
+        assertThat(crossvenue("breakdown", out.toString())).isZero();
+        assertThat(printed.toString()).contains("hot leader", "its followers", "its log syncs", "API  ", "audit trail");
 
         Path record = out.resolve("venues/alder.jsonl");
         String child = Files.readAllLines(record).stream()

@@ -33,12 +33,24 @@ public final class Audit {
 
     /** Adds to what was found in other ways. */
     public static Report of(Path folder, Options options, Violations found) {
-        // A line takes up to about three times its length in memory.
-        return of(
-                folder, options, found, Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 10));
+        return of(folder, options, found, bytesPerPile());
+    }
+
+    public static Report traced(Path folder, OrderTrace.Listener listener) {
+        return of(folder, Options.STRICT, new Violations(), bytesPerPile(), listener);
     }
 
     static Report of(Path folder, Options options, Violations found, long bytesPerPile) {
+        return of(folder, options, found, bytesPerPile, OrderTrace.Listener.NONE);
+    }
+
+    /** A line takes up to about three times its length in memory. */
+    private static long bytesPerPile() {
+        return Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 10);
+    }
+
+    private static Report of(
+            Path folder, Options options, Violations found, long bytesPerPile, OrderTrace.Listener listener) {
         Path client = folder.resolve(CLIENT_RECORD);
         if (!Files.isRegularFile(client) || !Files.isDirectory(folder.resolve(VENUE_RECORDS))) {
             throw new IllegalArgumentException(
@@ -56,7 +68,7 @@ public final class Audit {
             try (LinePartitions byKey = new LinePartitions(piles, folder, line -> line.key);
                     LinePartitions byOrder = new LinePartitions(piles, folder, Line::orderId);
                     LinePartitions byContract = new LinePartitions(piles, folder, line -> line.contract)) {
-                return judge(client, venues, options, found, byKey, byOrder, byContract);
+                return judge(client, venues, options, found, listener, byKey, byOrder, byContract);
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -68,6 +80,7 @@ public final class Audit {
             List<Path> venues,
             Options options,
             Violations violations,
+            OrderTrace.Listener listener,
             LinePartitions byKey,
             LinePartitions byOrder,
             LinePartitions byContract)
@@ -86,7 +99,8 @@ public final class Audit {
             violations.add("vacuous", "a run with no acknowledged order or no fill shows nothing");
         }
 
-        Figures figures = new Figures(run);
+        listener.timed(run.timedFrom(), run.timedUntil());
+        Figures figures = new Figures(run, listener);
         Orphans orphans = new Orphans(violations);
         byKey.drain(new Submits(byOrder, figures, orphans, violations)::join);
 

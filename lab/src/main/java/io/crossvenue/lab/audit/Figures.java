@@ -14,6 +14,7 @@ final class Figures {
     private static final int HELD_LISTED = 1000;
 
     private final RunFacts run;
+    private final OrderTrace.Listener listener;
     private final OrderGroup all = new OrderGroup();
     private final Map<String, OrderGroup> byInterface = new TreeMap<>();
     private final OrderGroup bursts = new OrderGroup();
@@ -32,8 +33,9 @@ final class Figures {
     private long restingOrdered;
     private long restingFilled;
 
-    Figures(RunFacts run) {
+    Figures(RunFacts run, OrderTrace.Listener listener) {
         this.run = run;
+        this.listener = listener;
         for (String name :
                 List.of("submitted", "timed", "acknowledged", "refused", "unknownOutcome", "final", "paused")) {
             counts.put(name, 0L);
@@ -47,6 +49,9 @@ final class Figures {
             addTimed(submit, List.of(), run.end());
             ackGaps.neverServed(submit);
             routeGaps.neverServed(submit);
+            if (submit.ioc) {
+                listener.traced(OrderTrace.of(submit, OrderTrace.NEVER, run.end(), List.of()));
+            }
         }
     }
 
@@ -80,6 +85,12 @@ final class Figures {
         addRouting(submit, parent.children);
         if (!isHeld) {
             toAck.add(submit.ackedAt - submit.t);
+            if (submit.ioc) {
+                List<OrderTrace.Trip> trips = parent.children.stream()
+                        .map(child -> OrderTrace.Trip.of(parent, child, doneAt))
+                        .toList();
+                listener.traced(OrderTrace.of(submit, submit.ackedAt, doneAt, trips));
+            }
             if (submit.cancelAt != Line.NEVER && doneAt >= submit.cancelAt) {
                 toCancel.add(doneAt - submit.cancelAt);
             }

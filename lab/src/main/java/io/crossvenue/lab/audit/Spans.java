@@ -5,7 +5,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /** A set of times, kept as spans that do not touch. Each includes its start and not its end. */
-final class Spans {
+public final class Spans {
     /** As an end. It leaves room for adding to it. */
     static final long FOR_EVER = Long.MAX_VALUE / 2;
 
@@ -15,7 +15,7 @@ final class Spans {
         return new Spans().add(from, until);
     }
 
-    Spans add(long from, long until) {
+    public Spans add(long from, long until) {
         if (from < until) {
             Map.Entry<Long, Long> before = ends.floorEntry(from);
             long start = before != null && before.getValue() >= from ? before.getKey() : from;
@@ -49,7 +49,12 @@ final class Spans {
     }
 
     boolean meets(long from, long until) {
-        return of(from, until).shared(this) > 0;
+        return within(from, until) > 0;
+    }
+
+    /** How much of this lies between those times. */
+    public long within(long from, long until) {
+        return of(from, until).shared(this);
     }
 
     long length() {

@@ -2,6 +2,7 @@ package io.crossvenue.lab.cluster;
 
 import io.crossvenue.lab.audit.Audit;
 import io.crossvenue.lab.audit.Report;
+import io.crossvenue.lab.breakdown.ThreadSecond;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
@@ -30,6 +31,7 @@ public final class ClusterFolder implements AutoCloseable {
             Audit.VENUE_RECORDS,
             Audit.CLIENT_RECORD,
             Audit.FAULT_RECORD,
+            ThreadSecond.FILE,
             Report.FILE);
 
     private final Path root;

@@ -1,6 +1,7 @@
 package io.crossvenue.lab.cluster;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.crossvenue.lab.breakdown.ThreadSecond;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -10,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What the processes cost in the timed part of a run, and how many elections the routers held. */
 final class Usage {
@@ -17,6 +19,7 @@ final class Usage {
     private final long[] peakKb;
     private final Map<Integer, Long> firstTerms = new HashMap<>();
     private CpuUse cpu = new CpuUse(List.of());
+    private @Nullable ThreadRecorder threads;
 
     Usage(LocalCluster cluster) {
         this.cluster = cluster;
@@ -25,6 +28,8 @@ final class Usage {
 
     synchronized void begin() {
         cpu = new CpuUse(cluster.processes());
+        threads = new ThreadRecorder(cluster.folder().root().resolve(ThreadSecond.FILE), this::routerFolders);
+        threads.start();
         firstTerms.putAll(terms());
     }
 
@@ -34,6 +39,9 @@ final class Usage {
 
     synchronized void end() {
         cpu.sample();
+        if (threads != null) {
+            threads.stop();
+        }
         sampleMemory();
     }
 
@@ -59,6 +67,16 @@ final class Usage {
             routers.add(new Router(id, cpu.cores(id), peakKb[id] / 1024));
         }
         return Map.of("elections", elections(), "routers", routers);
+    }
+
+    private Map<Integer, Path> routerFolders() {
+        Map<Integer, Path> folders = new HashMap<>();
+        for (int id = 0; id < peakKb.length; id++) {
+            if (cluster.router(id).isAlive()) {
+                folders.put(id, Path.of("/proc/" + cluster.router(id).pid()));
+            }
+        }
+        return folders;
     }
 
     private int elections() throws IOException {
