@@ -1,5 +1,7 @@
 # Forks and bounds of the desk
 
+The merge that this page describes was [replaced in 0.7.0](desk-does-not-fork.md).
+
 ## The problem
 
 Revisions were compared by number. After shard 0 was restored to before one change, its next revision took a number that the

@@ -51,6 +51,7 @@ class HttpApiTest {
                 "reportExecution",
                 "getHealth",
                 "listChanges",
+                "listDeskCopies",
                 "getLimits",
                 "listKills",
                 "listTraders")) {
@@ -81,9 +82,16 @@ class HttpApiTest {
                 .contains("fees");
         // A pull needs a cluster with no majority, so PullCommandTest checks its two calls.
         // Lost fills need a restore, so LostHistoryTest and ContractEndCallsTest check those.
+        // A fork needs two restores, so DeskForkTest and DeskCopyCallsTest check the pick.
         assertThat(api.neverSucceeded())
                 .containsExactly(
-                        "checkLostFills", "getPull", "pullChildren", "streamBooks", "streamDeskOrders", "streamOrders");
+                        "checkLostFills",
+                        "getPull",
+                        "pickDeskCopy",
+                        "pullChildren",
+                        "streamBooks",
+                        "streamDeskOrders",
+                        "streamOrders");
     }
 
     private void trade() throws Exception {

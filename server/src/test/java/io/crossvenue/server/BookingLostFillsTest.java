@@ -123,6 +123,17 @@ class BookingLostFillsTest {
     }
 
     @Test
+    void aLossFromBeforeTheUpgradeIsCalledUnknown() throws IOException {
+        router.lostPurchases.clear();
+        router.whyNotListed = "it is unknown what alder listed then";
+
+        assertThat(book("alder", KNOWN + LOST).out())
+                .contains(router.whyNotListed)
+                .doesNotContain("has not listed");
+        assertThat(booked()).isEmpty();
+    }
+
+    @Test
     void everyFillIsBookedInTheVenuesOrder() throws IOException {
         List<Integer> sizes = IntStream.rangeClosed(2, 1_100).boxed().toList();
         router.lostPurchases.clear();

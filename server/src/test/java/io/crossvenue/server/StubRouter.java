@@ -17,7 +17,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 
-/** Answers the calls that {@code admin reconcile} makes, in February 2030. Its JSON is written with single quotes. */
+/** Answers the calls that {@code admin reconcile}, {@code copies} and {@code pick} make, in February 2030. Its JSON is written with single quotes. */
 final class StubRouter implements AutoCloseable {
     final List<JsonNode> adjustments = new CopyOnWriteArrayList<>();
 
@@ -27,9 +27,13 @@ final class StubRouter implements AutoCloseable {
     /** By a lost child's id: how much of RAIN alder has listed as bought. */
     final Map<String, Integer> lostPurchases = new ConcurrentHashMap<>();
 
+    volatile String whyNotListed = "alder has not listed such a child";
+
     volatile String export;
     volatile String keptSince = "";
     volatile String alerts = "";
+    volatile String copies = "";
+    volatile String picked = "";
     volatile String positions = "";
     volatile String contracts = "{'name':'RAIN'},{'name':'SNOW'}";
 
@@ -44,6 +48,11 @@ final class StubRouter implements AutoCloseable {
         }
         server.createContext("/", this::answer);
         server.start();
+    }
+
+    CommandRun admin(String command) {
+        return CommandRun.of("admin " + command + " --key k --url http://localhost:"
+                + server.getAddress().getPort());
     }
 
     /** Each record is named after its venue. */
@@ -66,6 +75,11 @@ final class StubRouter implements AutoCloseable {
             case "/v1/admin/positions" -> json(call, 200, "{'positions':[" + positions + "]}");
             case "/v1/admin/fills" -> export(call);
             case "/v1/admin/adjustments" -> adjustments(call);
+            case "/v1/admin/copies" -> json(call, 200, "{'forked':true,'copies':[" + copies + "]}");
+            case "/v1/admin/copies/pick" -> {
+                picked = new String(call.getRequestBody().readAllBytes(), UTF_8);
+                json(call, 200, "{'forked':false,'copies':[" + copies + "]}");
+            }
             default -> {
                 if (path.endsWith("/lost-fills")) {
                     lostFills(call, path.split("/", -1)[4]);
@@ -99,7 +113,7 @@ final class StubRouter implements AutoCloseable {
                 .equals("venue=alder&symbol=RAIN&side=buy&size=" + lostPurchases.get(childId))) {
             json(call, 200, "{}");
         } else {
-            json(call, 409, "{'code':'conflict','detail':'not listed'}");
+            json(call, 409, "{'code':'conflict','detail':'" + whyNotListed + "'}");
         }
     }
 

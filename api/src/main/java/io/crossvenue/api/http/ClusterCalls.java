@@ -40,7 +40,8 @@ final class ClusterCalls {
                         apiThread, IntStream.range(0, local.shards()).boxed().toList())
                 .thenApply(reports -> checked(call, reports))
                 .thenApply(reports -> HttpAnswer.ok(apiThread.front(), (out, front) -> {
-                    out.list("replicas", front.replicas(), HealthJson::replica)
+                    out.textIfAny("deskFork", StatusCalls.deskFork(front))
+                            .list("replicas", front.replicas(), HealthJson::replica)
                             .list("shards", reports.heard(), HealthJson::shard)
                             .list(
                                     "unreachable",

@@ -74,7 +74,9 @@ final class DeskEditor {
     CompletableFuture<Desk> amend(HttpCall call, Desk basis, DeskChange change) {
         return change(call, DeskChange.IfNotEditedSince.guarding(basis.version(), change))
                 .exceptionally(failure -> {
-                    throw failure.getCause() instanceof Refusal refusal && refusal.kind() == Refusal.Kind.CONFLICT
+                    throw failure.getCause() instanceof Refusal refusal
+                                    && refusal.kind() == Refusal.Kind.CONFLICT
+                                    && !desk().forked()
                             ? new Problem(RefusalCode.UNAVAILABLE, refusal.detail() + "; repeat this one")
                             : Problem.of(failure);
                 });

@@ -205,6 +205,9 @@ final class Routes {
         TraderCalls traders = new TraderCalls(editor);
         trader(GET, "/v1/me", "whoAmI", traders::me);
         operator(GET, "/history", "listChanges", editor::history);
+        DeskCopyCalls copies = new DeskCopyCalls(editor);
+        operator(GET, "/copies", "listDeskCopies", copies::list);
+        operator(POST, "/copies/pick", "pickDeskCopy", copies::pick);
         operator(GET, "/limits", "getLimits", risk::limits);
         operator(PATCH, "/limits", "setLimits", risk::setLimits);
         operator(PATCH, "/traders/:trader/limits", "setTraderLimits", risk::setTraderLimits);

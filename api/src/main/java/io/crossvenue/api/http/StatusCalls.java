@@ -6,6 +6,7 @@ import io.crossvenue.api.json.Words;
 import io.crossvenue.api.metrics.Metrics;
 import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.desk.Desk;
+import io.crossvenue.core.desk.DeskCopies;
 import io.crossvenue.platform.real.TlsProvider;
 import io.crossvenue.replication.NextStep;
 import io.crossvenue.replication.ReplicaStatus;
@@ -51,6 +52,7 @@ final class StatusCalls {
                                                 "serving",
                                                 allServe && apiThread.front().ready())
                                         .flag("leaderInReach", apiThread.front().anyLeaderInReach())
+                                        .textIfAny("deskFork", deskFork(apiThread.front()))
                                         .time("time", apiThread.front().clockMicros())
                                         .text("tls", tls == null ? "off" : Words.of(tls))
                                         .list("shards", shards, HealthJson::replica)
@@ -60,6 +62,11 @@ final class StatusCalls {
                                                 (one, router) -> one.number("id", router.getKey())
                                                         .text("http", router.getValue()))),
                         apiThread.loop());
+    }
+
+    /** What an operator must do, or nothing. */
+    static String deskFork(Front front) {
+        return front.desk().forked() ? DeskCopies.FORKED : "";
     }
 
     CompletableFuture<HttpAnswer> ready(HttpCall call) {

@@ -3,6 +3,7 @@ package io.crossvenue.api.json;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.DeskChanges;
+import io.crossvenue.core.desk.DeskVersion;
 import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.desk.Payout;
 import io.crossvenue.core.desk.Retired;
@@ -88,6 +89,11 @@ public final class ChangeSummary {
             return of(confirmed.rows()).replaceFirst("^set", "confirmed");
         } else if (change instanceof DeskChange.Repaired repair) {
             return repair.note();
+        } else if (change instanceof DeskChange.Forked fork) {
+            return "found the copies "
+                    + fork.copies().stream().map(DeskVersion::id).toList();
+        } else if (change instanceof DeskChange.Picked pick) {
+            return "picked copy " + pick.copy() + " of the forked desk";
         }
         return ((DeskChange.Together) change)
                 .changes().stream()
@@ -95,6 +101,25 @@ public final class ChangeSummary {
                         .map(ChangeSummary::of)
                         .filter(summary -> !summary.isEmpty())
                         .collect(Collectors.joining("; "));
+    }
+
+    /** One row of the desk, with the fees, titles and results that a change's summary leaves out. */
+    public static String ofRow(DeskChange row) {
+        if (row instanceof DeskChange.PutVenues put) {
+            VenueTerms venue = put.venues().get(0);
+            return of(row) + " with " + plain(venue, DeskJson.venue(0));
+        } else if (row instanceof DeskChange.PutContracts put
+                && !put.rows().get(0).title().isEmpty()) {
+            return of(row) + " titled " + Words.quoted(put.rows().get(0).title());
+        } else if (row instanceof DeskChange.Retire retire) {
+            return of(row)
+                    + retire.rows().get(0).results().words().stream()
+                            .map(word -> "; " + payout(word))
+                            .collect(Collectors.joining());
+        } else if (row instanceof DeskChange.PutRevokedKeys put) {
+            return "revoked key " + DeskJson.keyId(put.rows().get(0));
+        }
+        return of(row);
     }
 
     private static String fee(String venue, FeeParts fee, long fromMicros) {

@@ -9,7 +9,7 @@ import io.crossvenue.config.Keys;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
-import io.crossvenue.core.desk.DeskRepair;
+import io.crossvenue.core.desk.DeskCopies;
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.desk.ListingRules;
@@ -30,7 +30,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Random edits, announcements, uploads and repairs, through the API and on a {@link PlainDesk}. */
+/** Random edits, announcements, uploads and picks of a forked copy, through the API and on a {@link PlainDesk}. */
 class DeskModelTest {
     private static final long DAY_MICROS = 86_400_000_000L;
     private static final int DAYS = 3;
@@ -44,7 +44,6 @@ class DeskModelTest {
     private final TestServer server = new TestServer();
 
     private final long todayMicros = server.front.clockMicros();
-    private final List<Consumer<PlainDesk>> sinceRestore = new ArrayList<>();
     private PlainDesk plain = new PlainDesk();
     private Random random;
     private int serial;
@@ -68,14 +67,23 @@ class DeskModelTest {
 
             server.front.desk = backup;
             plain = plainBackup;
-            sinceRestore.clear();
+            server.front.aheadMicros = 1_000L * (round + 1); // No edit shares a time with a lost one.
             edit(4);
 
-            server.front
-                    .change(DeskRepair.AUTHOR, DeskRepair.of(server.front.desk, lost))
-                    .join();
-            plain = plainLost;
-            sinceRestore.forEach(edit -> edit.accept(plain));
+            Desk restored = server.front.desk;
+            boolean pickLost = random.nextBoolean();
+            server.front.desk = DeskCopies.pick(
+                    DeskCopies.ofRouter(restored, lost),
+                    (pickLost ? lost : restored).version().id(),
+                    round,
+                    "operator",
+                    todayMicros);
+            PlainDesk dropped = pickLost ? plain : plainLost;
+            plain = pickLost ? plainLost : plain;
+            dropped.revoked.forEach(plain::revoke);
+            if (pickLost) {
+                dropped.cleared.forEach(plain::revokeAll); // It took all their keys after the lost ones were given.
+            }
             compare();
         }
     }
@@ -103,7 +111,6 @@ class DeskModelTest {
             Consumer<PlainDesk> edit =
                     anyEdit(any(CONTRACTS), any(VENUES), any(TRADERS), Integer.toString(++serial + 100));
             edit.accept(plain);
-            sinceRestore.add(edit);
             compare();
         }
     }
@@ -197,7 +204,7 @@ class DeskModelTest {
                         ? desk -> {}
                         : set("limit " + trader + " " + limit, value).andThen(desk -> {
                             if (!held) {
-                                desk.keysOf(trader).forEach(desk::revoke);
+                                desk.revokeAll(trader);
                                 desk.give(trader, key);
                             }
                         });
@@ -214,7 +221,7 @@ class DeskModelTest {
             default -> {
                 if (plain.keysOf(trader).isEmpty() || random.nextBoolean()) {
                     call("DELETE", "traders/" + trader + "/keys", "", 200);
-                    return desk -> desk.keysOf(trader).forEach(desk::revoke);
+                    return desk -> desk.revokeAll(trader);
                 }
                 String key = any(plain.keysOf(trader));
                 call("DELETE", "traders/" + trader + "/keys/" + DeskJson.keyId(key), "", 200);

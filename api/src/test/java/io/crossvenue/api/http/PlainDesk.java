@@ -16,6 +16,9 @@ final class PlainDesk {
 
     final Set<String> revoked = new TreeSet<>();
 
+    /** The traders all of whose keys have been taken since this copy was made. */
+    final Set<String> cleared = new TreeSet<>();
+
     PlainDesk copy() {
         PlainDesk copy = new PlainDesk();
         copy.cells.putAll(cells);
@@ -43,6 +46,11 @@ final class PlainDesk {
     void revoke(String key) {
         keys.remove(key);
         revoked.add(key);
+    }
+
+    void revokeAll(String trader) {
+        keysOf(trader).forEach(this::revoke);
+        cleared.add(trader);
     }
 
     List<String> keysOf(String trader) {

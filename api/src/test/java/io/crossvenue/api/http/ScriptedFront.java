@@ -11,6 +11,7 @@ import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.DeskChanges;
+import io.crossvenue.core.desk.DeskCopies;
 import io.crossvenue.core.desk.DeskVersion;
 import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.desk.Revision;
@@ -213,7 +214,9 @@ final class ScriptedFront implements Front {
             for (DeskChange next : savedFirst == null ? List.of(change) : List.of(savedFirst, change)) {
                 savedFirst = null;
                 desk.requireNoRevokedKey(next);
-                desk = desk.after(Revision.following(desk.version(), ++tokens, by, clockMicros(), next));
+                desk = next instanceof DeskChange.Picked pick
+                        ? DeskCopies.pick(desk, pick.copy(), ++tokens, by, clockMicros())
+                        : desk.after(Revision.following(desk.version(), ++tokens, by, clockMicros(), next));
             }
         } catch (Refusal refusal) {
             return CompletableFuture.failedFuture(refusal);

@@ -14,6 +14,8 @@ import picocli.CommandLine.Command;
             ExplainCommand.class,
             OrderCommands.Cancel.class,
             OversightCommands.History.class,
+            DeskCopyCommands.Show.class,
+            DeskCopyCommands.Pick.class,
             RiskCommands.KillOn.class,
             RiskCommands.KillOff.class,
             RiskCommands.SetLimits.class,

@@ -25,6 +25,10 @@ final class ClusterCommands {
                     api.get(admin("health")),
                     (out, health) -> out.table(
                                     health.path("shards"), "shard leader openOrders pausedOrders unknownChildren")
+                            .section(
+                                    "The desk has forked",
+                                    health.has("deskFork") ? List.of(health) : List.of(),
+                                    "why=deskFork")
                             .section("Trading has stopped", shardsWith(health, "lostHistory"), "shard why=lostHistory")
                             .section(
                                     "Orders wait for these venues to list their children, or for 'admin waive'",

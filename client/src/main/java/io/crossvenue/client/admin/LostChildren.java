@@ -19,7 +19,7 @@ final class LostChildren {
 
     private final ApiClient api;
     private final Map<String, Answer> answers = new HashMap<>();
-    private final Map<String, Boolean> listed = new HashMap<>();
+    private final Map<String, String> refusals = new HashMap<>();
 
     /** The venues of the few lost children that alerts name. The cluster keeps no venue for the others. */
     private final Map<String, String> alerted = new HashMap<>();
@@ -50,8 +50,8 @@ final class LostChildren {
         return answer;
     }
 
-    /** Whether the venue has listed the child to the cluster with this side and symbol, as in "buy RAIN-5", and this size filled. */
-    boolean wasListed(RecordedFill fill, String trade, long size) throws IOException, InterruptedException {
+    /** Empty if the venue has listed the child to the cluster with this side and symbol, as in "buy RAIN-5", and this size filled. */
+    String whyNotListed(RecordedFill fill, String trade, long size) throws IOException, InterruptedException {
         String[] sideAndSymbol = trade.split(" ", 2);
         String path = "/v1/admin/children/%s/lost-fills?venue=%s&symbol=%s&side=%s&size=%s"
                 .formatted(
@@ -60,19 +60,19 @@ final class LostChildren {
                         ApiClient.escape(sideAndSymbol[1]),
                         sideAndSymbol[0],
                         Sizes.text(size));
-        if (!listed.containsKey(path)) {
-            listed.put(path, passes(path));
+        if (!refusals.containsKey(path)) {
+            refusals.put(path, refusalOf(path));
         }
-        return listed.get(path);
+        return refusals.get(path);
     }
 
-    private boolean passes(String check) throws IOException, InterruptedException {
+    private String refusalOf(String check) throws IOException, InterruptedException {
         try {
             api.get(check);
-            return true;
+            return "";
         } catch (Refused refusal) {
             if (refusal.is(RefusalCode.CONFLICT) || refusal.is(RefusalCode.INVALID)) {
-                return false;
+                return String.valueOf(refusal.getMessage());
             }
             throw refusal;
         }

@@ -194,10 +194,14 @@ final class MissingFills implements Reconciliation.Mismatches {
         }
         RecordedFill fill = pair.any();
         long filled = filledByChild.getOrDefault(fill.childId(), 0L);
-        return !answer.doubt().isEmpty() || children.wasListed(fill, pair.venuesTrade(), filled)
-                ? answer.doubt()
-                : "%s has not listed its child to the cluster as %s, with %s filled, or has corrected a fill of it since this record was made"
-                        .formatted(fill.venue(), pair.venuesTrade(), Sizes.text(filled));
+        if (!answer.doubt().isEmpty()) {
+            return answer.doubt();
+        }
+        String why = children.whyNotListed(fill, pair.venuesTrade(), filled);
+        return why.isEmpty()
+                ? ""
+                : "its child cannot be confirmed as %s, with %s filled: %s"
+                        .formatted(pair.venuesTrade(), Sizes.text(filled), why);
     }
 
     private void leaveThoseCounted(PositionGaps gaps) throws IOException, InterruptedException {

@@ -1,6 +1,5 @@
 package io.crossvenue.core.desk;
 
-import io.crossvenue.core.Fingerprint;
 import io.crossvenue.core.Hundredths;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.order.Holders;
@@ -82,27 +81,10 @@ public record Adjustment(
         Refusal.require(
                 !isUndo(), "an undo cannot be undone; to have the adjustment back, book it again under a new id");
         return new Adjustment(
-                undoId(), trader, contract, venue, -size, price, -feeMicros, "", operator, 0, carried, account);
+                undoId(id), trader, contract, venue, -size, price, -feeMicros, "", operator, 0, carried, account);
     }
 
-    /** For a lost one whose id has gone to another. An undo stays the undo of its adjustment. */
-    Adjustment underSpareId() {
-        String spare = "lost-" + Long.toHexString(Fingerprint.of(String.join(" ", originalId(), trader, contract)));
-        return new Adjustment(
-                isUndo() ? spare + UNDO : spare,
-                trader,
-                contract,
-                venue,
-                size,
-                price,
-                feeMicros,
-                note,
-                by,
-                atMicros,
-                carried);
-    }
-
-    String undoId() {
+    static String undoId(String id) {
         return id + UNDO;
     }
 

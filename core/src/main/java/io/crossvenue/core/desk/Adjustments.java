@@ -62,12 +62,12 @@ public final class Adjustments {
         return change instanceof DeskChange.Adjust adjust
                 && adjust.rows().stream().allMatch(asked -> {
                     Adjustment booked = get(asked.id());
-                    return booked != null && booked.sameTermsAs(asked) && !isUndone(booked);
+                    return booked != null && booked.sameTermsAs(asked) && !isUndone(booked.id());
                 });
     }
 
-    boolean isUndone(Adjustment booked) {
-        return get(booked.undoId()) != null;
+    public boolean isUndone(String id) {
+        return get(Adjustment.undoId(id)) != null;
     }
 
     /** An id that has been booked stays as it is. */

@@ -26,10 +26,6 @@ record ContractRows(List<Adjustment> adjustments, List<Payout> payouts, List<Ret
         return names;
     }
 
-    boolean isEmpty() {
-        return adjustments.isEmpty() && payouts.isEmpty() && retirement.isEmpty();
-    }
-
     /** Those that had been booked by then. */
     ContractRows through(long micros) {
         return new ContractRows(

@@ -48,7 +48,7 @@ public final class ContractRules {
                     RefusalCode.ID_IN_USE,
                     "adjustment " + asked.id()
                             + " has been booked with other terms; to change it, undo it and use a new id");
-        } else if (booked != null && desk.adjustments().isUndone(booked)) {
+        } else if (booked != null && desk.adjustments().isUndone(booked.id())) {
             throw new Refusal(
                     RefusalCode.ID_IN_USE,
                     "adjustment " + asked.id() + " was booked and has been undone; to have it back, use a new id");

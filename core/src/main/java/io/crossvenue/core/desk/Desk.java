@@ -32,6 +32,9 @@ public final class Desk {
     private List<Kill> kills = List.of();
     private Limits limits = Limits.DEFAULT;
 
+    /** See {@link #keptCopies}. */
+    private List<DeskChange.CopyPart> copyParts = List.of();
+
     private List<DeskStop> stops = List.of();
 
     /** The same desk without its stops; null if it has none. */
@@ -68,6 +71,7 @@ public final class Desk {
         desk.history = DeskHistory.of(DeskChanges.each(whole, DeskChange.PutHistory.class)
                 .flatMap(put -> put.lines().stream())
                 .toList());
+        desk.copyParts = DeskChanges.each(whole, DeskChange.CopyPart.class).toList();
         if (DeskChanges.each(whole, DeskChange.PutRevokedKeys.class).findAny().isEmpty()) {
             desk.roster = desk.roster.withRevocationsIn(desk.history);
         }
@@ -114,7 +118,8 @@ public final class Desk {
         requireOperatorIn(next);
     }
 
-    Desk saved() {
+    /** The same desk without its stops. */
+    public Desk saved() {
         return saved == null ? this : saved;
     }
 
@@ -134,7 +139,8 @@ public final class Desk {
                                 new DeskChange.PutTraders(List.copyOf(traders())),
                                 new DeskChange.PutRevokedKeys(roster.everRevoked()),
                                 new DeskChange.SetLimits("", limits)),
-                        kills.stream().map(kill -> new DeskChange.SetKill(kill, true)))
+                        Stream.concat(
+                                kills.stream().map(kill -> new DeskChange.SetKill(kill, true)), copyParts.stream()))
                 .toList());
     }
 
@@ -152,7 +158,7 @@ public final class Desk {
     }
 
     /** Throws a {@link Refusal} if the change, which this desk already has, left listings or size steps that do not fit. */
-    void checkTerms(DeskChange change, long atMicros) {
+    private void checkTerms(DeskChange change, long atMicros) {
         DeskChanges.each(change, DeskChange.PutContracts.class).forEach(put -> checkListings(put.contracts()));
         SizeSteps.check(this, change, atMicros);
     }
@@ -170,9 +176,45 @@ public final class Desk {
                 "that key has been revoked, and can never be used again");
     }
 
+    /** Whether it waits for an operator to pick one of its {@link DeskCopies}. */
+    public boolean forked() {
+        Revision last = history.last();
+        return last != null && last.by().equals(DeskCopies.AUTHOR);
+    }
+
+    /** While it is forked, each copy whole. Otherwise, the {@link OwnRows} of each copy that has been dropped. */
+    Map<DeskVersion, DeskChange> keptCopies() {
+        return copyParts.stream()
+                .collect(Collectors.groupingBy(
+                        DeskChange.CopyPart::copy,
+                        LinkedHashMap::new,
+                        Collectors.mapping(
+                                DeskChange.CopyPart::slice,
+                                Collectors.collectingAndThen(Collectors.toList(), DeskChanges::join))));
+    }
+
+    List<DeskChange.CopyPart> copyParts() {
+        return copyParts;
+    }
+
+    /** The desk after a revision that begins or ends a fork. */
+    Desk keeping(Revision revision, DeskVersion made, Stream<DeskChange.CopyPart> parts) {
+        Desk next = unchecked(revision, made);
+        next.copyParts = parts.toList();
+        return next;
+    }
+
+    boolean hasOperator() {
+        return roster.hasOperator();
+    }
+
     private Desk unchecked(Revision revision) {
+        return unchecked(revision, version().next(revision));
+    }
+
+    private Desk unchecked(Revision revision, DeskVersion made) {
         Desk next = copy();
-        next.history = history.plus(revision);
+        next.history = history.plus(revision, made);
         next.apply(revision.change(), revision.atMicros());
         return next;
     }
@@ -187,28 +229,14 @@ public final class Desk {
         next.roster = roster;
         next.kills = kills;
         next.limits = limits;
+        next.copyParts = copyParts;
         return next;
     }
 
-    /**
-     * The rows after a revision from history, for {@link DeskFork}. Those that an abridged change may have replaced are
-     * unknown from then on, and so are left out, as is whatever is said of them.
-     */
-    Desk recalling(Revision revision) {
-        return recalling(revision.change(), revision.atMicros());
-    }
-
+    /** The rows after a change, whose parts about unknown rows are left out. Its history stays as it is. */
     Desk recalling(DeskChange change, long atMicros) {
         Desk next = copy();
-        DeskChanges.each(change, DeskChange.class).forEach(part -> {
-            if (!(part instanceof DeskChange.Abridged rows)) {
-                next.applyIfPossible(part, atMicros);
-            } else if (rows.what().equals(DeskChange.Abridged.CONTRACTS)) {
-                next.contracts = ContractTable.EMPTY;
-            } else if (rows.what().equals(DeskChange.Abridged.TRADERS)) {
-                next.roster = Roster.EMPTY;
-            }
-        });
+        DeskChanges.each(change, DeskChange.class).forEach(part -> next.applyIfPossible(part, atMicros));
         return next;
     }
 

@@ -117,7 +117,7 @@ public sealed interface DeskChange {
     /** Revokes one of a trader's keys, or all of them if the hash is empty. */
     record RevokeKey(String trader, String keyHash) implements DeskChange {}
 
-    /** Keys that nobody holds, and that nobody may be given again. Only in {@link Desk#whole} and a {@link DeskRepair}. */
+    /** Keys that nobody holds, and that nobody may be given again. Only routers write it. */
     record PutRevokedKeys(List<String> keyHashes) implements DeskChange, OfRows<String> {
         @Override
         public List<String> rows() {
@@ -206,7 +206,7 @@ public sealed interface DeskChange {
     record Together(List<DeskChange> changes) implements DeskChange {}
 
     /**
-     * Goes {@link Together} with a {@link DeskRepair}. A copy of the desk that is at that version may now give way.
+     * Only in logs of releases before 0.7.0, which merged a forked desk. A copy that is at that version gives way to the result.
      *
      * @param before the lost versions that led to it or only took it in, of which the same is true
      */
@@ -215,6 +215,23 @@ public sealed interface DeskChange {
             before = Objects.requireNonNullElse(before, List.of());
         }
     }
+
+    /** Marks a desk that holds these {@link DeskCopies}, and waits for an operator. */
+    record Forked(List<DeskVersion> copies) implements DeskChange {}
+
+    /**
+     * Ends a fork, by keeping the copy with this {@link DeskVersion#id}.
+     *
+     * @param dropped the versions that give way to it, which shard 0 fills in
+     */
+    record Picked(String copy, List<DeskVersion> dropped) implements DeskChange {
+        public Picked(String copy) {
+            this(copy, List.of());
+        }
+    }
+
+    /** Only in {@link Desk#whole}: a slice of what the desk keeps of another copy. */
+    record CopyPart(DeskVersion copy, DeskChange slice) implements DeskChange {}
 
     /** Stands for the slices that a ledger has in its {@link DeskStaging}, under the revision's token. */
     record Staged(int slices) implements DeskChange {}

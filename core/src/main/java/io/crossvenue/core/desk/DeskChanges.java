@@ -114,6 +114,8 @@ public final class DeskChanges {
             return all.changes().stream().mapToInt(DeskChanges::rows).sum();
         } else if (change instanceof DeskChange.OfRows<?> put) {
             return put.rows().size();
+        } else if (change instanceof DeskChange.CopyPart part) {
+            return rows(part.slice());
         } else if (change instanceof DeskChange.PutHistory put) {
             return put.lines().stream()
                     .mapToInt(line -> rows(line.revision().change()))
@@ -132,15 +134,15 @@ public final class DeskChanges {
     private static Stream<DeskChange> pieces(DeskChange part) {
         // An empty list is kept, since a desk with no list of revoked keys is an earlier release's.
         if (part instanceof DeskChange.OfRows<?> put && !put.rows().isEmpty()) {
-            return cut(put);
+            return cut(put, SLICE_ROWS);
         } else if (part instanceof DeskChange.PutHistory put) {
             return cut(put.lines(), 1, DeskChange.PutHistory::new);
         }
         return Stream.of(part);
     }
 
-    private static <T> Stream<DeskChange> cut(DeskChange.OfRows<T> put) {
-        return cut(put.rows(), SLICE_ROWS, put::with);
+    static <T> Stream<DeskChange> cut(DeskChange.OfRows<T> put, int size) {
+        return cut(put.rows(), size, put::with);
     }
 
     private static <T> Stream<DeskChange> cut(List<T> rows, int size, Function<List<T>, DeskChange> put) {

@@ -23,7 +23,7 @@ public final class DeskHistory {
     private static final int WHOLE_LINES = 64;
 
     private final List<Line> lines;
-    private final Set<DeskVersion> repaired;
+    private final Set<DeskVersion> replaced;
 
     /** A revision, perhaps abridged, and the version that it made. It is stored. */
     public record Line(Revision revision, DeskVersion version) {
@@ -36,9 +36,9 @@ public final class DeskHistory {
         }
     }
 
-    private DeskHistory(List<Line> lines, Set<DeskVersion> repaired) {
+    private DeskHistory(List<Line> lines, Set<DeskVersion> replaced) {
         this.lines = lines;
-        this.repaired = repaired;
+        this.replaced = replaced;
     }
 
     /** Whether a key that no line names may have been taken away: lines are missing, or followed a forgotten upload. */
@@ -66,18 +66,30 @@ public final class DeskHistory {
     static DeskHistory of(List<Line> lines) {
         return new DeskHistory(
                 Collections.unmodifiableList(lines),
-                lines.stream().flatMap(line -> repairedBy(line.revision())).collect(Collectors.toSet()));
+                lines.stream().flatMap(line -> replacedBy(line.revision())).collect(Collectors.toSet()));
     }
 
-    /** The versions of other branches that this revision has taken in. The first is the one whose changes it put back. */
-    static Stream<DeskVersion> repairedBy(Revision revision) {
-        return DeskChanges.each(revision.change(), DeskChange.Repaired.class)
-                .flatMap(repair -> Stream.concat(Stream.of(repair.branch()), repair.before().stream()));
+    /** The versions of other copies, which must give way to a desk that has this revision. */
+    static Stream<DeskVersion> replacedBy(Revision revision) {
+        return DeskChanges.each(revision.change(), DeskChange.class).flatMap(part -> {
+            if (part instanceof DeskChange.Repaired repair) {
+                return Stream.concat(Stream.of(repair.branch()), repair.before().stream());
+            } else if (part instanceof DeskChange.Forked fork) {
+                return fork.copies().stream();
+            }
+            return part instanceof DeskChange.Picked pick ? pick.dropped().stream() : Stream.empty();
+        });
     }
 
-    DeskHistory plus(Revision revision) {
+    /** Such a revision does not hold the copies that its desk keeps, so that desk must be copied whole. */
+    static boolean beginsOrEndsFork(Revision revision) {
+        return DeskChanges.each(revision.change(), DeskChange.class)
+                .anyMatch(part -> part instanceof DeskChange.Forked || part instanceof DeskChange.Picked);
+    }
+
+    DeskHistory plus(Revision revision, DeskVersion made) {
         List<Line> longer = new ArrayList<>(lines);
-        Line line = new Line(revision, version().next(revision));
+        Line line = new Line(revision, made);
         longer.add(DeskChanges.fitsOneSlice(revision.change()) ? line : line.abridged());
         int aged = longer.size() - 1 - WHOLE_LINES;
         if (aged >= 0) {
@@ -88,11 +100,9 @@ public final class DeskHistory {
             OlderEdits.age(longer, oldest);
             OlderEdits.limit(longer);
         }
-        return DeskChanges.each(revision.change(), DeskChange.Repaired.class)
-                        .findAny()
-                        .isPresent()
+        return replacedBy(revision).findAny().isPresent()
                 ? of(longer)
-                : new DeskHistory(Collections.unmodifiableList(longer), repaired);
+                : new DeskHistory(Collections.unmodifiableList(longer), replaced);
     }
 
     List<Line> lines() {
@@ -101,6 +111,11 @@ public final class DeskHistory {
 
     public DeskVersion version() {
         return lines.isEmpty() ? DeskVersion.NONE : lines.get(lines.size() - 1).version();
+    }
+
+    @Nullable
+    Revision last() {
+        return lines.isEmpty() ? null : lines.get(lines.size() - 1).revision();
     }
 
     /** The revisions still kept whose numbers are above this one. */
@@ -123,16 +138,16 @@ public final class DeskHistory {
         return other.equals(version()) || other.equals(versionAt(other.revision()));
     }
 
-    /** Whether a desk at that version can give way to this one and lose nothing. */
+    /** Whether a desk at that version must give way to this one. */
     public boolean supersedes(DeskVersion other) {
         return includes(other)
                 || (other.revision() < version().revision() && versionAt(other.revision()) == null)
-                || hasRepaired(other);
+                || hasReplaced(other);
     }
 
-    /** Whether that version is of a lost branch, which a repair has taken in. */
-    boolean hasRepaired(DeskVersion other) {
-        return repaired.contains(other);
+    /** Whether that version is of another copy, which has been set aside, dropped or merged into this one. */
+    boolean hasReplaced(DeskVersion other) {
+        return replaced.contains(other);
     }
 
     /** Every revision since that version, or null if it did not lead here or some have been dropped. */
@@ -147,7 +162,9 @@ public final class DeskHistory {
     /** The revision that an older desk should copy next, or null if it has to copy the whole desk. */
     public @Nullable Revision nextFor(DeskVersion older) {
         List<Revision> newer = version().revision() - older.revision() > WHOLE_LINES ? null : since(older);
-        return newer == null || newer.stream().anyMatch(each -> DeskChanges.isAbridged(each.change()))
+        return newer == null
+                        || newer.stream()
+                                .anyMatch(each -> DeskChanges.isAbridged(each.change()) || beginsOrEndsFork(each))
                 ? null
                 : newer.get(0);
     }

@@ -1,13 +1,19 @@
 package io.crossvenue.core.desk;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
- * A repair or a whole copy changes at once what many revisions did in turn. Positions depend on that order: a contract is
- * adjusted, then retires, then its name is freed, and only then may the name stand for another contract.
+ * A whole copy changes at once what many revisions did in turn, as did an earlier release's repair. Positions depend on that
+ * order: a contract is adjusted, then retires, then its name is freed, and only then may the name stand for another contract.
  */
 public final class DeskSteps {
+    /** An alert must fit one message. */
+    private static final int NAMES_MAX = 200;
+
     private final List<Desk> steps = new ArrayList<>();
     private Desk desk;
 
@@ -16,19 +22,26 @@ public final class DeskSteps {
     }
 
     /**
-     * The desks through which positions must pass, of which the last is {@code next}.
+     * The desk to which positions must first be taken back. It is {@code before} itself, unless a pick has dropped that copy.
      *
      * @param news the revisions that the earlier desk lacks, as far as history has them
      */
-    public static List<Desk> between(Desk before, Desk next, List<Revision> news) {
+    public static Desk start(Desk before, Desk next, List<Revision> news) {
+        DeskRewind rewind = followFork(news) ? new DeskRewind(before, next) : null;
+        return rewind != null && rewind.isNeeded() ? rewind.desk() : before;
+    }
+
+    /** The desks through which positions must pass after {@link #start}, of which the last is {@code next}. */
+    public static List<Desk> between(Desk before, Desk start, Desk next, List<Revision> news) {
         if (next.revision() == before.revision() + 1
-                && news.stream().flatMap(DeskHistory::repairedBy).findAny().isEmpty()) {
+                && news.stream().flatMap(DeskHistory::replacedBy).findAny().isEmpty()) {
             return List.of(next);
         }
-        DeskSteps way = new DeskSteps(before);
-        // A desk on a lost branch has seen the ends that the repair repeats.
-        if (!next.past().hasRepaired(before.version())) {
-            for (FreedContract.Ending ending : FreedContract.endings(before, freed(before, next, news))) {
+        DeskSteps way = new DeskSteps(start);
+        // A desk on a lost branch has seen the ends that an earlier release's repair repeats.
+        if (followFork(news) || !next.past().hasReplaced(before.version())) {
+            for (FreedContract.Ending ending :
+                    FreedContract.endings(start, freed(start, next, span(before, next, news)))) {
                 way.adjustWhileListed(ending.adjust().rows());
                 way.take(ending.retire());
                 way.take(ending.free());
@@ -41,14 +54,63 @@ public final class DeskSteps {
         return way.steps;
     }
 
-    private static List<FreedContract> freed(Desk before, Desk next, List<Revision> news) {
+    /** For an alert: where the books of a shard that copies this whole desk may differ from what its revisions would have made. */
+    public static List<String> doubts(Desk before, Desk next) {
+        if (before.revision() == 0) {
+            return List.of();
+        }
+        List<String> doubts = new ArrayList<>();
+        List<Revision> news = next.past().after(next.past().lastSharedWith(before.past()));
+        DeskRewind rewind = new DeskRewind(before, next);
+        if (followFork(news) && (!rewind.freedNames().isEmpty() || !rewind.namesAllFreed())) {
+            doubts.add("the dropped copy of the desk had freed the names of "
+                    + named(rewind.freedNames(), rewind.namesAllFreed())
+                    + ". What they paid stays in the traders' totals, and their costs are gone. Check those positions");
+        }
+        if (followFork(news) && !rewind.undoneIn().isEmpty()) {
+            doubts.add("the dropped copy of the desk had undone adjustments in " + named(rewind.undoneIn(), true)
+                    + ". They now count as the latest trades, so check the average costs there");
+        }
+        RevisionSpan span = span(before, next, news);
+        boolean namesAll = span.tellsAll(DeskChange.FreeNames::new);
+        if (!namesAll || !span.tellsAll(DeskChange.Resolve::new) || !span.tellsAll(DeskChange.Adjust::new)) {
+            List<String> names = freed(start(before, next, news), next, span).stream()
+                    .map(FreedContract::name)
+                    .distinct()
+                    .toList();
+            if (!namesAll || !names.isEmpty()) {
+                doubts.add("this shard missed the end of " + named(names, namesAll)
+                        + ", and the desk's history may no longer have their last results and adjustments."
+                        + " Size that no known result pays is kept. Check those positions");
+            }
+        }
+        return doubts;
+    }
+
+    private static String named(Collection<String> names, boolean all) {
+        return Stream.concat(
+                        names.stream().limit(NAMES_MAX),
+                        all && names.size() <= NAMES_MAX ? Stream.empty() : Stream.of("any contracts not named here"))
+                .collect(Collectors.joining(", "));
+    }
+
+    private static boolean followFork(List<Revision> news) {
+        return news.stream().anyMatch(DeskHistory::beginsOrEndsFork);
+    }
+
+    private static RevisionSpan span(Desk before, Desk next, List<Revision> news) {
+        if (followFork(news)) {
+            return RevisionSpan.after(next.past().lastSharedWith(before.past()), next);
+        }
         List<Revision> newer =
                 news.stream().filter(each -> each.number() > before.revision()).toList();
-        RevisionSpan span = new RevisionSpan(newer, newer.size() == next.revision() - before.revision());
+        return new RevisionSpan(newer, newer.size() == next.revision() - before.revision());
+    }
+
+    private static List<FreedContract> freed(Desk before, Desk next, RevisionSpan span) {
         return span.tellsAll(DeskChange.FreeNames::new)
                 ? FreedContract.recalled(before, span)
-                : FreedContract.inferred(before, next, span, name -> ContractRows.of(before, name))
-                        .toList();
+                : FreedContract.inferred(before, next, span).toList();
     }
 
     private void adjustWhileListed(List<Adjustment> adjustments) {

@@ -19,6 +19,9 @@ public record DeskStop(long token, String by, ChangeDate date, int seenRevision,
     /** The author of a kill that was made with a router's rescue key. No trader can have this name, and no desk can revoke it. */
     public static final String RESCUER = "rescue key";
 
+    /** The author of the merges in logs of releases before 0.7.0. They overtake nothing. */
+    private static final String REPAIR = "desk repair";
+
     /** Whether a shard may take this change by itself: it only ever stops something, whatever else has happened. */
     public static boolean fits(DeskChange change) {
         return change instanceof DeskChange.RevokeKey || (change instanceof DeskChange.SetKill set && set.on());
@@ -44,12 +47,16 @@ public record DeskStop(long token, String by, ChangeDate date, int seenRevision,
 
     /** The revision with which shard 0 saves it. It is refused while a restore has taken its name, or it would end as nothing. */
     public Revision savedAfter(Desk desk, long atMicros) {
-        if (!isNamedIn(desk) && !namesRetiredContract(desk)) {
-            throw new Refusal(
-                    Refusal.Kind.UNAVAILABLE, "shard 0 lacks what this stop names, and has not been repaired yet");
+        if (!canFollow(desk)) {
+            throw new Refusal(Refusal.Kind.UNAVAILABLE, "shard 0's copy of the desk lacks what this stop names");
         }
         DeskChange late = new DeskChange.Together(List.of(new DeskChange.Late(date.latestMicros()), effectOn(desk)));
         return Revision.following(desk.version(), token, by, atMicros, late).with(date);
+    }
+
+    /** Whether {@link #savedAfter} would pass. */
+    public boolean canFollow(Desk desk) {
+        return isNamedIn(desk) || namesRetiredContract(desk);
     }
 
     private boolean namesRetiredContract(Desk desk) {
@@ -68,7 +75,7 @@ public record DeskStop(long token, String by, ChangeDate date, int seenRevision,
     DeskChange effectOn(Desk desk) {
         Stream<Revision> later = desk.past().after(seenRevision).stream()
                 .filter(revision -> revision.dated().earliestMicros() > date.latestMicros())
-                .filter(revision -> !revision.by().equals(DeskRepair.AUTHOR));
+                .filter(revision -> !revision.by().equals(REPAIR));
         if (!isNamedIn(desk)) {
             return new DeskChange.Together(List.of());
         }
@@ -82,7 +89,7 @@ public record DeskStop(long token, String by, ChangeDate date, int seenRevision,
         }
         DeskChange.RevokeKey revoke = (DeskChange.RevokeKey) change;
         if (!revoke.keyHash().isEmpty()) {
-            // A restored desk may not hold the key, and its repair must not bring it back.
+            // A restored desk may not hold the key, and a newer copy must not bring it back.
             return new DeskChange.Together(List.of(revoke, new DeskChange.PutRevokedKeys(List.of(revoke.keyHash()))));
         }
         Trader trader = Objects.requireNonNull(desk.trader(revoke.trader()));

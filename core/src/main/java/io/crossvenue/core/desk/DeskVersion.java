@@ -8,6 +8,11 @@ public record DeskVersion(int revision, long hash) {
     /** Before the first revision. Its hash is not 0, which stands for no hash. */
     public static final DeskVersion NONE = new DeskVersion(0, 1);
 
+    /** How operators name a copy of a forked desk. */
+    public String id() {
+        return revision + "-" + Long.toHexString(hash >>> Integer.SIZE);
+    }
+
     /**
      * The hash covers what identifies a revision: its random token, its time and its author. It leaves out the change,
      * whose encoding may differ between releases. Stored data depends on this, so it may never change.

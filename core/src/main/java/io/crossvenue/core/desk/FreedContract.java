@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -24,17 +23,14 @@ record FreedContract(Contract contract, Retired retirement, List<Adjustment> adj
     /**
      * Where history does not name all that were freed, they show by the rows that have gone. Each pays what the earlier desk
      * knows.
-     *
-     * @param shared a name's rows in the earlier desk that the later one must once have had
      */
-    static Stream<FreedContract> inferred(
-            Desk earlier, Desk later, RevisionSpan span, Function<String, ContractRows> shared) {
+    static Stream<FreedContract> inferred(Desk earlier, Desk later, RevisionSpan span) {
         return Stream.concat(
                         span.names(DeskChange.FreeNames.class, name -> name).stream()
                                 .sorted(),
                         ContractRows.namesChanged(earlier, later).stream()
                                 .filter(name -> !later.knowsContract(name)
-                                        || !shared.apply(name).areAllIn(later)))
+                                        || !ContractRows.of(earlier, name).areAllIn(later)))
                 .distinct()
                 .filter(earlier::knowsContract)
                 .map(name -> new FreedContract(contractOrName(earlier, name), new Retired(name, 0), List.of()));
@@ -126,10 +122,6 @@ record FreedContract(Contract contract, Retired retirement, List<Adjustment> adj
                             group.stream().map(FreedContract::retirement).toList()),
                     new DeskChange.FreeNames(
                             group.stream().map(FreedContract::name).toList()));
-        }
-
-        Stream<DeskChange> changesBooking(List<Adjustment> rows) {
-            return rows.isEmpty() ? Stream.of(retire, free) : Stream.of(new DeskChange.Adjust(rows), retire, free);
         }
     }
 }

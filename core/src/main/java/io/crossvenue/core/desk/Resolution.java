@@ -67,27 +67,8 @@ public record Resolution(List<Payout> words, List<Payout> replaced) {
         return new Resolution(List.copyOf(standing), latest(past.stream()));
     }
 
-    boolean isNews(Payout dated) {
+    private boolean isNews(Payout dated) {
         return history().noneMatch(old -> dated.replaces(old) && old.atMicros() >= dated.atMicros());
-    }
-
-    /** Whether the other's newer words would change what any venue pays. */
-    boolean isCorrectedBy(Resolution other) {
-        Resolution both = this;
-        for (Payout word : other.history().toList()) {
-            both = both.with(word, 0);
-        }
-        for (String venue : other.history().map(Payout::venue).toList()) {
-            if (!priceOn(venue).equals(both.priceOn(venue))) {
-                return true;
-            }
-        }
-        return false;
-    }
-
-    private OptionalInt priceOn(String venue) {
-        Payout word = on(venue);
-        return word == null ? OptionalInt.empty() : OptionalInt.of(word.price());
     }
 
     /** Whether it has the word, or may have dropped it as too old. */

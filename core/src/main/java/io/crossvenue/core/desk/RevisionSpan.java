@@ -12,6 +12,14 @@ import java.util.stream.Stream;
  * @param unbroken whether none is missing, though some may be abridged
  */
 record RevisionSpan(List<Revision> revisions, boolean unbroken) {
+    /** The desk's revisions with higher numbers. The mark of a fork changes no position, and is left out. */
+    static RevisionSpan after(int number, Desk desk) {
+        List<Revision> all = desk.past().after(number);
+        List<Revision> made = desk.forked() && !all.isEmpty() ? all.subList(0, all.size() - 1) : all;
+        return new RevisionSpan(
+                made, made.isEmpty() || made.get(made.size() - 1).number() == number + made.size());
+    }
+
     <T extends DeskChange> Stream<T> each(Class<T> kind) {
         return revisions.stream().flatMap(revision -> DeskChanges.each(revision.change(), kind));
     }

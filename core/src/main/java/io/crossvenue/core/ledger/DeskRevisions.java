@@ -93,9 +93,11 @@ final class DeskRevisions {
             ledger.stop(order, Stop.RELISTED, newest.by(), atMicros);
         }
         if (ledger.rules().atLeast(LedgerRules.FROM_0_6)) {
-            Desk last = before;
-            for (Desk step : DeskSteps.between(before, next, news)) {
-                // One that has left with no retirement was left out by a repair, and its positions stay.
+            Desk start = DeskSteps.start(before, next, news);
+            ledger.positions().takeBack(before, start);
+            Desk last = start;
+            for (Desk step : DeskSteps.between(before, start, next, news)) {
+                // One that has left with no retirement was only in a dropped copy, and its positions stay.
                 changeBooks(last, step, step.ends().retiredSince(last.ends()));
                 last = step;
             }

@@ -78,51 +78,14 @@ class ContractEndsTest {
     }
 
     @Test
-    void aRepairPutsBackLostAdjustmentsAndResultsAndKeepsNewerOnes() {
-        Desk lost = after(FIRST, adjust("a1", 7), adjust("a2", 100), pays("A", 10_000, true));
-        Desk kept = after(FIRST, adjust("a2", 20));
-        DeskChange repair = DeskRepair.of(kept, lost);
-
-        assertThat(after(kept, repair).adjustments().netYes("ann", "C0")).isEqualTo(27_00);
-        assertThat(standing(after(kept, repair))).isEqualTo(10_000);
-        assertThat(repair.toString()).contains("Not put back: adjustment a2");
-    }
-
-    @Test
-    void aCopyAndARepairBothKeepAWithdrawalWithItsDate() {
+    void aCopyKeepsAWithdrawalWithItsDate() {
         Desk resolved = after(FIRST, pays("", 10_000, false));
         Desk withdrawn = after(resolved, new DeskChange.WithdrawResults("C0"));
         Resolution results = withdrawn.ends().resolution("C0");
 
         assertThat(withdrawn.ends().resolved()).isExhausted();
         assertThat(results.before(results.lastMicros()).agreedPrice()).hasValue(10_000);
-        assertThat(List.of(Desk.of(withdrawn.whole(), FIRST), after(resolved, DeskRepair.of(resolved, withdrawn))))
-                .allMatch(desk -> desk.ends().resolution("C0").equals(results));
-    }
-
-    @Test
-    void aRepairPutsBackAnUndoOnlyWithItsOwnAdjustment() {
-        Desk booked = after(FIRST, adjust("a1", 7));
-        Desk lost = after(
-                booked,
-                new DeskChange.Adjust(List.of(booked.adjustments().get("a1").undo("olga"))));
-        Desk other = after(FIRST, adjust("a1", 20));
-
-        assertThat(after(booked, DeskRepair.of(booked, lost)).adjustments().netYes("ann", "C0"))
-                .isZero();
-        assertThat(after(other, DeskRepair.of(other, lost)).adjustments().netYes("ann", "C0"))
-                .isEqualTo(20_00);
-    }
-
-    @Test
-    void aRepairRevivesNoRetiredContractWhicheverBranchRetiredIt() {
-        Desk retired = after(FIRST, RETIRE, contract("NEXT", "S0"));
-        Desk other = after(FIRST, contract("C1", "S1"));
-
-        for (Desk repaired :
-                List.of(after(retired, DeskRepair.of(retired, other)), after(other, DeskRepair.of(other, retired)))) {
-            assertThat(repaired.contracts()).extracting(Contract::name).containsExactly("C1", "NEXT");
-        }
+        assertThat(Desk.of(withdrawn.whole(), FIRST).ends().resolution("C0")).isEqualTo(results);
     }
 
     @Test

@@ -70,31 +70,27 @@ class DeskStopTest {
 
     @ParameterizedTest
     @CsvSource({"true, true", "true, false", "false, true", "false, false"})
-    void aRevocationOutlivesTheRepairOfAShard0ThatHadLostTheKey(boolean byId, boolean repairFirst) {
+    void aRevocationOutlivesThePickOfACopyThatHasTheKey(boolean byId, boolean pickFirst) {
         Desk lost = after(FIRST, 50, new DeskChange.AddKey("ann", "leaked"));
         DeskStop revoke = new DeskStop(
                 1, "olga", ChangeDate.at(100), lost.revision(), new DeskChange.RevokeKey("ann", byId ? "leaked" : ""));
         Desk restored = after(FIRST, 150, new DeskChange.SetKill(Kill.DESK, true));
 
-        Desk first = repairFirst ? repaired(restored, lost) : restored.after(revoke.savedAfter(restored, 200));
-        Desk both = repairFirst ? first.after(revoke.savedAfter(first, 400)) : repaired(first, lost);
+        Desk first = pickFirst ? Desks.picking(lost, restored) : restored.after(revoke.savedAfter(restored, 200));
+        Desk both = pickFirst ? first.after(revoke.savedAfter(first, 400)) : Desks.picking(lost, first);
 
         assertThat(both.traderWithKeyHash("leaked")).isNull();
         assertThat(both.revoked("leaked")).isTrue();
     }
 
     @Test
-    void shard0SavesAKillOfWhatItHasLostOnlyAfterItsRepair() {
+    void shard0SavesAKillOfWhatItHasLostOnlyOnceItHasThatBack() {
         Kill contract = new Kill(Kill.Scope.CONTRACT, "C1");
         DeskStop kill = stop(1, new DeskChange.SetKill(contract, true));
 
-        assertThatThrownBy(() -> kill.savedAfter(FIRST, 200)).hasMessageContaining("not been repaired");
-        Desk repaired = repaired(FIRST, after(FIRST, 50, Desks.contract("C1", "S1")));
-        assertThat(repaired.after(kill.savedAfter(repaired, 400)).kills()).containsExactly(contract);
-    }
-
-    private static Desk repaired(Desk kept, Desk lost) {
-        return kept.after(Revision.following(kept.version(), 7, DeskRepair.AUTHOR, 300, DeskRepair.of(kept, lost)));
+        assertThatThrownBy(() -> kill.savedAfter(FIRST, 200)).hasMessageContaining("lacks what this stop names");
+        Desk newest = after(FIRST, 50, Desks.contract("C1", "S1"));
+        assertThat(newest.after(kill.savedAfter(newest, 400)).kills()).containsExactly(contract);
     }
 
     @Test

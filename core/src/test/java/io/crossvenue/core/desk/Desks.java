@@ -29,15 +29,16 @@ final class Desks {
     /** Each revision's token follows from its change, so different changes make different branches. */
     static Desk after(Desk desk, DeskChange... changes) {
         for (DeskChange change : changes) {
-            String by = DeskChanges.each(change, DeskChange.Repaired.class)
-                            .findAny()
-                            .isPresent()
-                    ? DeskRepair.AUTHOR
-                    : "olga";
             desk = desk.after(
-                    Revision.following(desk.version(), change.toString().hashCode(), by, 0, change));
+                    Revision.following(desk.version(), change.toString().hashCode(), "olga", 0, change));
         }
         return desk;
+    }
+
+    /** The desk once the two have forked, and an operator has picked the first. */
+    static Desk picking(Desk picked, Desk dropped) {
+        return DeskCopies.pick(
+                DeskCopies.ofRouter(picked, dropped), picked.version().id(), 7, "olga", 9_000_000_000_000L);
     }
 
     static DeskChange contract(String name, String symbol) {

@@ -7,14 +7,17 @@ import io.crossvenue.core.ledger.PositionCommand;
 import io.crossvenue.core.ledger.ShardCommand;
 import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.core.position.PositionView;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /** The ledger of a shard that holds every contract, and follows a desk as a leader would have it. */
 final class ShardBooks {
     final Ledger ledger = new Ledger(new OrderIds("cv", 0), order -> {});
+    private final List<String> doubts = new ArrayList<>();
 
     ShardBooks(List<Revision> history) {
         ledger.apply(new ShardCommand.AdoptRules(LedgerRules.CURRENT), 0);
@@ -33,51 +36,56 @@ final class ShardBooks {
 
     /** As shard 0 after a restore, so later than all lost revisions. */
     ShardBooks save(String by, DeskChange change) {
-        return revise(
-                Revision.following(desk().version(), 0, by, 1_000_000_000_000L + 1_000L * desk().revision(), change));
+        return revise(Revision.following(
+                desk().version(),
+                change.toString().hashCode(),
+                by,
+                1_000_000_000_000L + 1_000L * desk().revision(),
+                change));
     }
 
-    ShardBooks repair(Desk lost) {
-        return save(DeskRepair.AUTHOR, DeskRepair.of(desk(), lost));
-    }
-
-    ShardBooks adopt(Desk whole) {
-        ledger.apply(new DeskCommand.StageDesk(1, 0, whole.whole()), 0);
-        ledger.apply(new DeskCommand.AdoptDesk(1, 1), 0);
+    /** As a leader does with its router's desk. */
+    ShardBooks meet(Desk routers) {
+        Desk next = DeskCopies.ofShard(desk(), routers);
+        if (!next.version().equals(desk().version())) {
+            doubts.addAll(DeskSteps.doubts(desk(), next));
+            List<DeskChange> slices = DeskChanges.slices(next.whole());
+            long token = next.version().hash();
+            for (int index = 0; index < slices.size(); index++) {
+                ledger.apply(new DeskCommand.StageDesk(token, index, slices.get(index)), 0);
+            }
+            ledger.apply(new DeskCommand.AdoptDesk(token, slices.size()), 0);
+        }
         return this;
     }
 
-    /** What the repairs' alerts call missing. */
-    String notPutBack() {
-        return desk().history().stream()
-                .flatMap(revision -> DeskChanges.each(revision.change(), DeskChange.Repaired.class))
-                .map(repair -> repair.note().replaceFirst("^.*?(Not put back|$)", ""))
-                .reduce("", String::concat);
+    /** What its leader's alerts have said of its books. */
+    String doubts() {
+        return String.join(" ", doubts);
     }
 
-    /** What each trader holds on each venue, and all of that trader's cash. */
-    Map<String, Long> sizesAndCash() {
-        Map<String, Long> all = new TreeMap<>();
+    /** What each trader holds, with its cost, in every other contract. An adjustment that is taken back may leave an empty row. */
+    Set<List<?>> stakesBeside(List<String> contracts) {
+        return RandomHistory.TRADERS.stream()
+                .flatMap(trader -> ledger.positions().view(trader).stakes(desk()).stream()
+                        .filter(stake -> !contracts.contains(stake.contract())
+                                && stake.cost().size() != 0)
+                        .<List<?>>map(stake -> List.of(trader, stake.contract(), stake.venue(), stake.cost())))
+                .collect(Collectors.toSet());
+    }
+
+    /** Each trader's lasting total, and the cash of each position. */
+    Map<String, Object> money() {
+        Map<String, Object> all = new TreeMap<>();
         for (String trader : RandomHistory.TRADERS) {
-            all.put(trader, ledger.positions().view(trader).retired().cashMicros());
+            all.put(trader, ledger.positions().view(trader).retired());
             for (String contract : ledger.positions().contracts()) {
-                ledger.positions().of(trader, contract).parts().forEach(part -> {
-                    all.merge(trader, part.cashMicros(), Long::sum);
-                    all.put(
-                            String.join(" ", trader, contract, part.venue()),
-                            part.cost().size());
-                });
+                ledger.positions().of(trader, contract).parts().stream()
+                        .filter(part -> part.cashMicros() != 0)
+                        .forEach(part -> all.put(String.join(" ", trader, contract, part.venue()), part.cashMicros()));
             }
         }
-        all.values().removeIf(amount -> amount == 0);
         return all;
-    }
-
-    /** The books without the positions' rows, which also say when and in what order each trade was booked. */
-    Map<String, Object> figures() {
-        Map<String, Object> figures = books();
-        figures.keySet().removeIf(name -> name.contains(" in "));
-        return figures;
     }
 
     /** Each trader's positions, those that statements still need, and the lasting total. */

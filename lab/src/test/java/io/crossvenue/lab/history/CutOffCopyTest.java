@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crossvenue.core.desk.Adjustment;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Finality;
+import io.crossvenue.core.desk.OwnRows;
 import io.crossvenue.core.desk.Payout;
 import io.crossvenue.core.desk.Retired;
 import io.crossvenue.core.money.Sizes;
@@ -44,7 +45,20 @@ class CutOffCopyTest {
         assertThat(books().retired().realizedMicros()).isEqualTo(-200_000_000);
     }
 
+    /** The vouch turns on the kill switch, so shard 0 has a revision of its own, and the router's copy is a fork. */
     private void loseForAWhile(DeskChange lost) {
+        lose(lost);
+        routers.runFor(3 * RETENTION_MILLIS);
+        routers.world.healAll();
+        routers.runFor(10_000);
+        List<OwnRows> copies = OwnRows.in(routers.ask(Front::confirmDesk));
+        assertThat(copies).hasSize(2);
+        assertThat(copies.get(1).lostCosts()).isEmpty();
+        change(new DeskChange.Picked(copies.get(1).copy().id()));
+        routers.runFor(10_000);
+    }
+
+    private void lose(DeskChange lost) {
         routers.runFor(1_000);
         List<Routers.Node> replicas = routers.nodes.subList(0, 3);
         List<FolderBackup> backups = replicas.stream()
@@ -60,9 +74,6 @@ class CutOffCopyTest {
             var unused = node.router.vouchWithout(3);
         });
         routers.await(() -> replicas.stream().anyMatch(Routers.Node::leads));
-        routers.runFor(3 * RETENTION_MILLIS);
-        routers.world.healAll();
-        routers.runFor(10_000);
     }
 
     private Front.PositionPage books() {

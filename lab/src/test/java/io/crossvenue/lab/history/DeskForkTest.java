@@ -10,11 +10,12 @@ import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.desk.Adjustment;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
-import io.crossvenue.core.desk.DeskRepair;
+import io.crossvenue.core.desk.DeskCopies;
 import io.crossvenue.core.desk.DeskStop;
 import io.crossvenue.core.desk.DeskVersion;
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.desk.Limits;
+import io.crossvenue.core.desk.OwnRows;
 import io.crossvenue.core.desk.Payout;
 import io.crossvenue.core.desk.Retired;
 import io.crossvenue.core.desk.Revision;
@@ -35,13 +36,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Shard 0 is restored from a backup, and so loses changes to the desk that others still hold. */
 class DeskForkTest {
-    private static final Path SHARD_0 = Path.of("/data/shard-0");
     private static final Kill ANNS_SWITCH = new Kill(Kill.Scope.TRADER, ANN.name());
 
     private final List<FolderBackup> backups = new ArrayList<>();
@@ -76,7 +78,7 @@ class DeskForkTest {
         change(new DeskChange.PutTraders(List.of(new Trader("bob", Role.TRADER, List.of(), Limits.UNSET))));
         change(new DeskChange.AddKey("bob", "bob's"));
 
-        assertRepaired();
+        assertPutBack();
         assertThat(deskOf(routers.nodes.get(2)).traderWithKeyHash("bob's")).isNotNull();
     }
 
@@ -85,7 +87,7 @@ class DeskForkTest {
         routers = Routers.spread(3, 1, 4);
         loseASwitchAndARevocation();
 
-        assertRepaired();
+        assertPutBack();
     }
 
     @Test
@@ -111,12 +113,137 @@ class DeskForkTest {
         DeskVersion onReopening =
                 routers.result(node.send(front -> front.health(0))).desk();
         assertThat(deskOf(node).revoked("stolen")).isTrue();
-        assertThat(deskOf(node).history()).last().extracting(Revision::by).isEqualTo(DeskRepair.AUTHOR);
+        assertThat(deskOf(node).history())
+                .last()
+                .extracting(Revision::change)
+                .isEqualTo(new DeskChange.RevokeKey(ANN.name(), "stolen"));
         assertThat(onReopening).isEqualTo(deskOf(node).version());
     }
 
     @Test
-    void aLostAdjustmentsIdCannotBeUsedAgainBeforeTheRepair() {
+    void shard0MakesNoRevisionWhileAShardIsAwayButTakesKillsAndRevocations() {
+        routers = Routers.spread(4, 2, 6);
+        change(new DeskChange.AddKey(ANN.name(), "stolen"));
+        backUp();
+        Limits lost = new Limits(500, 0, 0, 0, 0, 0);
+        change(new DeskChange.SetLimits("", lost));
+        takeShard1AwayAndRestore();
+        routers.runFor(10_000);
+        Routers.Node node = routers.nodes.get(0);
+
+        Refusal edit =
+                routers.refused(node.send(front -> front.change("operator", new DeskChange.AddKey(ANN.name(), "new"))));
+        for (DeskChange stop :
+                List.of(new DeskChange.SetKill(ANNS_SWITCH, true), new DeskChange.RevokeKey(ANN.name(), "stolen"))) {
+            routers.await(node.send(front -> front.change("operator", stop))::isDone);
+        }
+        Routers.Node leader =
+                holdersOf(0).stream().filter(Routers.Node::leads).findFirst().orElseThrow();
+        leader.host.kill();
+        leader.start();
+        routers.runFor(10_000);
+
+        assertThat(edit.detail()).contains("until shard 0 has its newest copy", "shards [1]");
+        Desk waiting = routers.result(node.send(front -> CompletableFuture.completedFuture(front.desk())));
+        assertThat(waiting.revision()).isEqualTo(2);
+        assertThat(waiting.revoked("stolen")).isTrue();
+        assertThat(routers.result(node.send(front -> front.health(0))).kills()).containsExactly(ANNS_SWITCH);
+
+        routers.world.healAll();
+        routers.runFor(10_000);
+
+        assertThat(routers.nodes).extracting(this::deskOf).allSatisfy(desk -> {
+            assertThat(desk.revision())
+                    .as("the lost revision, and then the two stops")
+                    .isEqualTo(5);
+            assertThat(desk.limits()).isEqualTo(lost);
+            assertThat(desk.stops()).isEmpty();
+            assertThat(desk.kills()).containsExactly(ANNS_SWITCH);
+            assertThat(desk.revoked("stolen")).isTrue();
+        });
+    }
+
+    /** All are restored and go on, and then one shard alone is restored to the copy that they had left behind. */
+    @ParameterizedTest
+    @CsvSource({"0, true", "0, false", "1, true", "1, false"})
+    void aSecondRestoreStopsTradingUntilAnOperatorPicksACopy(int restoredAgain, boolean pickOlder) {
+        routers = Routers.spread(4, 2, 6);
+        routers.venueContracts = 100;
+        routers.restartVenueAs(VenueSettings.Finality.ORDERED);
+        change(new DeskChange.AddKey(ANN.name(), "stolen"));
+        List<FolderBackup> first =
+                Stream.concat(backUp(0).stream(), backUp(1).stream()).toList();
+        change(new DeskChange.RevokeKey(ANN.name(), "stolen"));
+        change(adjust("older-0", contractOn(0), 1));
+        change(adjust("older-1", contractOn(1), 2));
+        String older = deskOf(routers.nodes.get(0)).version().id();
+        List<FolderBackup> second = backUp(restoredAgain);
+        routers.nodes.forEach(node -> node.machine.powerOff());
+        first.forEach(FolderBackup::restoreAndStart);
+        routers.awaitReady();
+        change(new DeskChange.SetKill(ANNS_SWITCH, true));
+        change(adjust("newer-0", contractOn(0), 10));
+        change(adjust("newer-1", contractOn(1), 20));
+        String newer = deskOf(routers.nodes.get(0)).version().id();
+        routers.runFor(1_000);
+        holdersOf(restoredAgain).forEach(node -> node.machine.powerOff());
+        second.forEach(FolderBackup::restoreAndStart);
+        routers.awaitReady();
+        routers.runFor(5_000);
+
+        for (int shard : List.of(0, 1)) {
+            OrderKey key = new OrderKey(ANN.name(), contractOn(shard), "early");
+            assertThat(routers.refused(routers.send(front -> front.submit(key, RESTING)))
+                            .detail())
+                    .contains("admin pick");
+            assertThat(routers.ask(front -> front.health(shard)).alerts())
+                    .extracting(Note::text)
+                    .contains(DeskCopies.FORKED);
+        }
+        assertThat(routers.refused(routers.send(
+                                front -> front.change("operator", new DeskChange.SetKill(Kill.DESK, false))))
+                        .detail())
+                .contains("admin pick");
+        assertThat(OwnRows.in(deskOf(routers.nodes.get(4))))
+                .extracting(copy -> copy.copy().id())
+                .containsExactly(newer, older);
+        Kill venue = new Kill(Kill.Scope.VENUE, "alder");
+        change(new DeskChange.SetKill(venue, true));
+
+        change(new DeskChange.Picked(pickOlder ? older : newer));
+        routers.runFor(1_000);
+
+        assertThat(routers.nodes).extracting(this::deskOf).allSatisfy(desk -> {
+            assertThat(desk.forked()).isFalse();
+            assertThat(desk.kills()).containsExactlyInAnyOrder(Kill.DESK, ANNS_SWITCH, venue);
+            assertThat(desk.revoked("stolen")).isTrue();
+            assertThat(OwnRows.in(desk))
+                    .extracting(copy -> copy.copy().id())
+                    .containsExactly(pickOlder ? newer : older);
+        });
+        assertThat(booksOfAnn().rows())
+                .extracting(Valuation::name, Valuation::size)
+                .containsExactlyInAnyOrder(
+                        tuple(contractOn(0), pickOlder ? 1_00L : 10_00L),
+                        tuple(contractOn(1), pickOlder ? 2_00L : 20_00L));
+        List.of(Kill.DESK, ANNS_SWITCH, venue).forEach(kill -> change(new DeskChange.SetKill(kill, false)));
+        routers.ask(front -> front.submit(Routers.key("late"), RESTING));
+        routers.await(() -> routers.liveAtVenue() == 1);
+    }
+
+    private List<Routers.Node> holdersOf(int shard) {
+        return routers.nodes.subList(3 * shard, 3 * shard + 3);
+    }
+
+    private List<FolderBackup> backUp(int shard) {
+        routers.runFor(1_000);
+        return holdersOf(shard).stream()
+                .map(node -> FolderBackup.of(node, Path.of("/data/shard-" + shard)))
+                .toList();
+    }
+
+    @Test
+    void aLostAdjustmentsIdCannotBeUsedAgainBeforeItIsBack() {
         routers = Routers.spread(4, 2, 6);
         backUp();
         change(adjust("a1", contractOn(1), 800));
@@ -333,7 +460,7 @@ class DeskForkTest {
         restore();
     }
 
-    private void assertRepaired() {
+    private void assertPutBack() {
         routers.runFor(1_000);
         for (Routers.Node node : routers.nodes) {
             Desk desk = deskOf(node);
@@ -342,11 +469,11 @@ class DeskForkTest {
             assertThat(desk.traderWithKeyHash("stolen")).isNull();
         }
         assertThat(routers.ask(front -> front.health(0)).alerts())
-                .filteredOn(alert -> alert.by().equals(DeskRepair.AUTHOR))
+                .filteredOn(alert -> alert.by().equals("desk copy"))
                 .extracting(Note::text)
                 .singleElement()
                 .asString()
-                .contains("lost revisions 3 to 4", "the kill switch of trader ann");
+                .contains("lost the desk's changes after revision 2");
     }
 
     private Desk deskOf(Routers.Node node) {
@@ -358,8 +485,7 @@ class DeskForkTest {
     }
 
     private void backUp() {
-        routers.runFor(1_000);
-        routers.nodes.subList(0, 3).forEach(node -> backups.add(FolderBackup.of(node, SHARD_0)));
+        backups.addAll(backUp(0));
     }
 
     private void restore() {

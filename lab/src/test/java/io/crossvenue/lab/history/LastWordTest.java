@@ -7,7 +7,6 @@ import io.crossvenue.core.Refusal.Kind;
 import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
-import io.crossvenue.core.desk.DeskRepair;
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Amendment;
@@ -228,19 +227,6 @@ class LastWordTest {
 
         assertThat(routers.refusal(change(slow, KILL, before))).isEqualTo(Kind.OVERTAKEN);
         assertThat(routers.result(change(slow, KILL, sometime)).kills()).containsExactly(Kill.DESK);
-    }
-
-    @Test
-    void aRepairOfTheDeskDropsNoRevocationAndRefusesNoEditForGood() {
-        Timing held = arrivedNow();
-        routers.runFor(500);
-        routers.ask(front -> front.change(
-                DeskRepair.AUTHOR, new DeskChange.Together(List.of(new DeskChange.AddKey("ann", "k1"), KILL))));
-
-        assertThat(routers.refusal(change(slow, RESUME, held))).isEqualTo(Kind.UNAVAILABLE);
-        assertThat(routers.result(change(slow, new DeskChange.RevokeKey("ann", ""), held))
-                        .traderWithKeyHash("k1"))
-                .isNull();
     }
 
     @Test

@@ -9,7 +9,6 @@ import io.crossvenue.core.cancel.EngineTime;
 import io.crossvenue.core.cancel.RuledOutNames;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
-import io.crossvenue.core.desk.DeskRepair;
 import io.crossvenue.core.desk.DeskRows;
 import io.crossvenue.core.desk.Revision;
 import io.crossvenue.core.order.FixOrigin;
@@ -183,12 +182,12 @@ public record LastWord(Timing timing, long nowMicros) {
         }
     }
 
-    /** A revision that is about other rows counts as earlier. A repair puts back changes whose dates are lost. */
+    /** A revision that is about other rows counts as earlier. */
     private Saved compare(Revision revision, Predicate<DeskChange> undone) {
         Saved saved = compare(revision.dated());
         DeskChange change = revision.change();
         if (saved == Saved.EARLIER || undone.test(change) || undone.test(DeskRows.confirmedBy(change, true))) {
-            return saved != Saved.EARLIER && revision.by().equals(DeskRepair.AUTHOR) ? Saved.PERHAPS_LATER : saved;
+            return saved;
         }
         return undone.test(DeskRows.confirmedBy(change, false)) ? Saved.PERHAPS_LATER : Saved.EARLIER;
     }

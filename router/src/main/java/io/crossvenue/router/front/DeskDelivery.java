@@ -33,6 +33,7 @@ final class DeskDelivery {
     private final CompletableFuture<DeskVersion> done = new CompletableFuture<>();
     private DeskVersion saved = DeskVersion.NONE;
     private Runnable goStraight = () -> {};
+    private Runnable stopOthers = () -> {};
 
     /** The first, unless a later one leaves more in doubt. */
     private @Nullable Refusal trouble;
@@ -46,13 +47,14 @@ final class DeskDelivery {
 
     /** @param check fails with the refusal that shard 0 would give, as far as this front can tell */
     void orStraight(DeskStop stop, Timing timing, Supplier<CompletableFuture<Void>> check) {
+        stopOthers = () -> askOthers(shard -> leaders.call(shard, stop.by(), new Call.TakeStop(stop, false), timing));
         goStraight = () -> {
             goStraight = () -> {};
             open[0]++;
             Futures.when(
                     has[0] ? CompletableFuture.<Void>completedFuture(null) : check.get(),
                     passed -> {
-                        askOthers(shard -> leaders.call(shard, stop.by(), new Call.TakeStop(stop, false), timing));
+                        stopOthers.run();
                         answered(0);
                     },
                     refusal -> {
@@ -73,7 +75,11 @@ final class DeskDelivery {
                 at -> {
                     saved = at.version();
                     has[0] = true;
-                    askOthers(shard -> leaders.call(shard, "", new Call.AwaitDesk(at.version())));
+                    if (saved.equals(DeskVersion.NONE)) {
+                        stopOthers.run(); // Shard 0 can make no revision, and has taken it as a stop.
+                    } else {
+                        askOthers(shard -> leaders.call(shard, "", new Call.AwaitDesk(at.version())));
+                    }
                     answered(0);
                 },
                 refusal -> {

@@ -4,7 +4,7 @@ import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.DeskChanges;
-import io.crossvenue.core.desk.DeskRepair;
+import io.crossvenue.core.desk.DeskCopies;
 import io.crossvenue.core.desk.DeskVersion;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.replication.Placement;
@@ -19,32 +19,30 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps one router's copy of the desk, from whichever replica tells of a change first. A copy that holds
- * revisions which shard 0 has lost gives way only once a {@link DeskRepair} has saved them.
+ * Keeps one router's copy of the desk, from whichever replica tells of a change first. It gives way only to a newer one, and
+ * {@link DeskCopies} decides what happens if the two have forked.
  */
 final class DeskFollower {
-    private static final long REPAIR_WAIT_NS = 250 * Time.MILLIS;
+    private static final long ASK_AGAIN_NS = 250 * Time.MILLIS;
 
     private final Loop loop;
-    private final BiConsumer<String, DeskChange> reviser;
     private final List<Consumer<Desk>> listeners = new ArrayList<>();
     private final Set<Source> ofShard0 = new LinkedHashSet<>();
     /** A router's first desk comes from a shard, since another router's copy can be of any age. */
     private final Set<Source> unasked = new LinkedHashSet<>();
 
     private Desk desk = Desk.EMPTY;
+    private Runnable startOffering = () -> {};
 
     /** The copy may have come from a replica that has diverged. A version names the revisions, and cannot show that. */
     private boolean doubted;
 
-    DeskFollower(Loop loop, BiConsumer<String, DeskChange> reviser) {
+    DeskFollower(Loop loop) {
         this.loop = loop;
-        this.reviser = reviser;
     }
 
     void listen(Consumer<Desk> listener) {
@@ -56,14 +54,29 @@ final class DeskFollower {
         return new Source(shard);
     }
 
-    /** Exchanges newer revisions with the other routers, so that they reach a shard which was away while shard 0 is down. */
-    void share(Peers peers, int self) {
-        DeskSource own = new DeskSource(loop, DeskNews.COPY, () -> desk, () -> !doubted);
-        listen(newer -> own.publish());
+    /**
+     * Exchanges newer revisions with the other routers, so that they reach a shard which was away while shard 0 is down.
+     *
+     * @param atOnce otherwise this router offers its copy only once it has found shard 0 behind
+     */
+    void share(Peers peers, int self, boolean atOnce) {
         String service = DeskNews.service(DeskNews.COPY);
         peers.serve(service, loop, () -> source(DeskNews.COPY));
-        // The one who offers dials, since a router that has yet to be added takes calls, and nobody dials it.
-        peers.keepLinked(now -> Placement.without(now.inUse(), self), service, loop, router -> own.accept());
+        startOffering = () -> {
+            DeskSource own = new DeskSource(loop, DeskNews.COPY, () -> desk, () -> !doubted);
+            listen(newer -> own.publish());
+            // The one who offers dials, since a router that has yet to be added takes calls, and nobody dials it.
+            peers.keepLinked(now -> Placement.without(now.inUse(), self), service, loop, router -> own.accept());
+        };
+        if (atOnce) {
+            offerToOthers();
+        }
+    }
+
+    private void offerToOthers() {
+        Runnable start = startOffering;
+        startOffering = () -> {};
+        start.run();
     }
 
     private void adopt(Desk newer, int fromShard) {
@@ -72,7 +85,7 @@ final class DeskFollower {
         unasked.forEach(source -> source.ask(Objects.requireNonNull(source.current)));
         unasked.clear();
         if (fromShard != 0) {
-            loop.schedule(REPAIR_WAIT_NS, () -> List.copyOf(ofShard0).forEach(source -> source.tellOf(newer)));
+            loop.schedule(ASK_AGAIN_NS, () -> List.copyOf(ofShard0).forEach(source -> source.tellOf(newer)));
         }
     }
 
@@ -144,21 +157,20 @@ final class DeskFollower {
 
         private void compare(Link link, Desk theirs) {
             slices.clear();
-            if (theirs.past().supersedes(desk.version())) {
+            Desk newest = DeskCopies.ofRouter(desk, theirs);
+            boolean agreed = newest.version().equals(theirs.version());
+            if (agreed || !newest.version().equals(desk.version())) {
                 doubted &= shard == DeskNews.COPY;
-                adopt(theirs, shard);
-                ask(link);
-            } else if (shard != 0) {
-                loop.schedule(DeskRepair.PATIENCE_NS, () -> {
-                    if (DeskRepair.forked(desk, theirs)) {
-                        adopt(DeskRepair.withoutShard0(desk, theirs), shard);
-                    }
-                    askAgain(link);
-                });
-            } else {
-                reviser.accept(DeskRepair.AUTHOR, DeskRepair.of(theirs, desk));
-                loop.schedule(REPAIR_WAIT_NS, () -> askAgain(link));
+                adopt(newest, shard);
             }
+            if (agreed) {
+                ask(link);
+                return;
+            }
+            if (shard == 0) {
+                offerToOthers(); // Shard 0's leader copies the desk of its own router.
+            }
+            loop.schedule(ASK_AGAIN_NS, () -> askAgain(link));
         }
 
         /** By now this may be an old link, so the slices, which may be those of a new one, are left alone. */

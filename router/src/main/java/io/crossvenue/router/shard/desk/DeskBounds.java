@@ -18,9 +18,6 @@ public final class DeskBounds {
     private DeskBounds() {}
 
     public static void check(Desk desk, DeskChange change) {
-        if (DeskChanges.each(change, DeskChange.Repaired.class).findAny().isPresent()) {
-            return;
-        }
         checkRows(
                 "contracts",
                 desk.contracts().size(),

@@ -1,12 +1,13 @@
 package io.crossvenue.router.shard.desk;
 
+import io.crossvenue.core.ChangeDate;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.DeskChanges;
+import io.crossvenue.core.desk.DeskCopies;
 import io.crossvenue.core.desk.DeskGuards;
-import io.crossvenue.core.desk.DeskRepair;
 import io.crossvenue.core.desk.DeskRows;
 import io.crossvenue.core.desk.DeskStop;
 import io.crossvenue.core.desk.DeskVersion;
@@ -23,11 +24,14 @@ import java.util.List;
 import java.util.Objects;
 
 /**
- * Keeps the desk in a leader's log. Shard 0 makes the revisions. Every other shard copies its router's desk, one entry at
- * a time, and asks for a {@link DeskRepair} if its own holds revisions that are missing there.
+ * Keeps the desk in a leader's log. Shard 0 makes the revisions, and every shard copies those that it lacks.
+ *
+ * <p>A shard 0 that has lost revisions would fork the desk by making another. So after a start with no witness it makes none
+ * until it has all that every other shard has, and never while a router in reach has more. Meanwhile it keeps kills and
+ * revocations as stops, like any other shard.
  */
 public final class DeskKeeper {
-    private static final long COMPARE_EVERY_NS = 250 * Time.MILLIS;
+    private static final long LOOK_NS = 20 * Time.MILLIS;
 
     /** A large change keeps others out for this long after each of its slices. */
     private static final long STAGING_HELD_NS = 2_000 * Time.MILLIS;
@@ -35,64 +39,88 @@ public final class DeskKeeper {
     private final RouterContext context;
     private final LeaderTerm term;
     private final Reopening reopening;
-    private Desk target = Desk.EMPTY;
-    private boolean copying;
+    private final DeskSource routers;
+    private final DeskCopier copier;
     private long stagedAtNs;
-    private long forkedForNs;
+    private boolean looking;
 
-    public DeskKeeper(RouterContext context, LeaderTerm term, Reopening reopening) {
+    public DeskKeeper(RouterContext context, LeaderTerm term, Reopening reopening, DeskSource routers) {
         this.reopening = reopening;
         this.context = context;
         this.term = term;
+        this.routers = routers;
+        copier = new DeskCopier(term);
         stagedAtNs = term.nowNs() - STAGING_HELD_NS;
     }
 
     /** Call it once, with the router's desk. */
     public void start(Desk newest) {
+        heard(newest);
         if (ordersRevisions()) {
-            configure();
-
-        } else {
-            heard(newest);
-            compareLater();
+            if (own().revision() == 0 && newest.revision() == 0) {
+                copier.copy(configured());
+            }
+            saveWhatWaits();
         }
     }
 
     /** The router's desk has changed. */
     public void heard(Desk newest) {
-        if (!ordersRevisions()) {
-            target = newest;
-            copy();
-        }
+        copier.heard(newest);
     }
 
-    /** On shard 0. Returns the version that the change makes, which a repeat of the token also gets. */
+    /** On shard 0: whether it may still lack revisions that others have. */
+    public boolean catchingUp() {
+        return !whoMayBeAhead().isEmpty();
+    }
+
+    /**
+     * On shard 0. Returns the version that the change makes, which a repeat of the token also gets. It is
+     * {@link DeskVersion#NONE} for a kill or a revocation that has been kept as a stop.
+     */
     public DeskVersion revise(long token, String by, DeskChange change, LastWord lastWord) {
-        DeskVersion earlier = token == 0 ? null : own().past().madeBy(token);
+        saveStops();
+        DeskVersion earlier = token == 0
+                ? null
+                : Objects.requireNonNullElse(copier.copying(), own()).past().madeBy(token);
         if (earlier != null) {
             requireStillInForce(earlier, change);
             return earlier;
+        } else if (change instanceof DeskChange.Picked pick) {
+            requireCaughtUp();
+            lastWord.checkAge();
+            Desk picked = DeskCopies.pick(own(), pick.copy(), token, by, nowMicros());
+            copier.copy(picked);
+            return picked.version();
+        } else if (!mayRevise() && keepAsStop(token, by, change, lastWord)) {
+            return DeskVersion.NONE;
         }
+        requireMayRevise();
         DeskChange whole = change instanceof DeskChange.Staged staged
                 ? term.leader.ahead().staging().joined(token, staged.slices())
                 : change;
         stagedAtNs -= change instanceof DeskChange.Staged ? STAGING_HELD_NS : 0;
-        if (DeskRepair.mustPrecede(whole)) {
-            reopening.requireWholeDesk();
-        }
         if (own().adjustments().repeatedBy(change)) {
             return own().version();
         }
         lastWord.checkDeskChange(own(), whole);
         DeskBounds.check(own(), whole);
         own().requireNoRevokedKey(whole);
-        // A statement may have been given up to the log's clock.
-        long atMicros = Math.max(term.wallMicros(), term.leader.ahead().clockMicros());
-        propose(Revision.following(own().version(), token, by, atMicros, change).with(lastWord.date()));
+        propose(Revision.following(own().version(), token, by, nowMicros(), change)
+                .with(lastWord.date()));
         return own().version();
     }
 
-    /** Shard 0 saves a stop as a revision. Any other shard keeps it beside its desk until that revision arrives. */
+    /** Runs the task once the log has this answer of {@link #revise}. A picked copy takes several entries. */
+    public void whenProposed(DeskVersion revised, Runnable task) {
+        if (own().past().includes(revised)) {
+            task.run();
+        } else {
+            copier.whenDone(() -> whenProposed(revised, task));
+        }
+    }
+
+    /** A shard keeps a stop beside its desk until shard 0 has saved it as a revision. */
     public void take(Call.TakeStop call, LastWord lastWord) {
         DeskStop stop = call.stop();
         DeskVersion earlier = own().past().madeBy(stop.token());
@@ -101,14 +129,32 @@ public final class DeskKeeper {
         }
         if (earlier != null || stop.coveredBy(own().stops())) {
             return;
-        } else if (ordersRevisions()) {
-            propose(stop.savedAfter(own(), term.wallMicros()));
+        } else if (ordersRevisions() && mayRevise()) {
+            propose(stop.savedAfter(own().saved(), nowMicros()));
             return;
         } else if (!call.relayed()) {
             lastWord.checkDeskChange(own(), stop.change());
             DeskBounds.checkStop(own(), stop.change());
         }
         term.leader.propose(new DeskCommand.TakeStop(call.relayed() ? stop : stop.seeing(own().revision())));
+        if (ordersRevisions()) {
+            saveWhatWaits();
+        }
+    }
+
+    /** Returns whether the change is one kill or revocation. A shard's own kill comes with a guard, and with no date. */
+    private boolean keepAsStop(long token, String by, DeskChange change, LastWord lastWord) {
+        List<DeskChange> parts = DeskChanges.each(change, DeskChange.class)
+                .filter(part -> !(part instanceof DeskChange.IfNotSwitchedSince))
+                .toList();
+        if (parts.size() != 1 || !DeskStop.fits(parts.get(0))) {
+            return false;
+        }
+        DeskGuards.check(own().past(), change);
+        own().checkStop(parts.get(0));
+        ChangeDate date = lastWord.date().equals(ChangeDate.NONE) ? ChangeDate.at(nowMicros()) : lastWord.date();
+        take(new Call.TakeStop(new DeskStop(token, by, date, own().revision(), parts.get(0)), false), lastWord);
+        return true;
     }
 
     /** What looks like a repeat may be a new decision with the same time, and must not be told that all has stopped. */
@@ -126,6 +172,7 @@ public final class DeskKeeper {
 
     /** On shard 0. A ledger stages one change at a time, and two that kept displacing each other would never end. */
     public void stage(long token, int index, DeskChange slice) {
+        requireMayRevise();
         DeskGuards.check(own().past(), slice);
         if (token != term.leader.ahead().staging().token() && term.nowNs() - stagedAtNs < STAGING_HELD_NS) {
             throw new Refusal(Refusal.Kind.CONFLICT, "another large change to the desk is under way");
@@ -134,69 +181,84 @@ public final class DeskKeeper {
         stagedAtNs = term.nowNs();
     }
 
-    /** Shard 0 starts a new cluster's desk from the configuration, and adds the venues that it has gained since. */
-    private void configure() {
-        DeskChange.PutVenues added = new DeskChange.PutVenues(context.settings().venues().stream()
+    /** A new cluster's desk. */
+    private Desk configured() {
+        DeskChange first = new DeskChange.Together(List.of(
+                newVenues(),
+                Objects.requireNonNull(context.settings().firstDesk().get())));
+        return Desk.EMPTY.after(
+                Revision.following(DeskVersion.NONE, 0, Revision.CONFIGURATION, term.wallMicros(), first));
+    }
+
+    /** Those that the cluster's file has, and the desk lacks. */
+    private DeskChange.PutVenues newVenues() {
+        return new DeskChange.PutVenues(context.settings().venues().stream()
                 .map(RouterSettings.VenueEndpoint::terms)
                 .filter(venue -> own().venue(venue.name()) == null)
                 .toList());
-        if (own().revision() == 0) {
-            DeskChange first = new DeskChange.Together(List.of(
-                    added, Objects.requireNonNull(context.settings().firstDesk().get())));
-            target = Desk.EMPTY.after(
-                    Revision.following(DeskVersion.NONE, 0, Revision.CONFIGURATION, term.wallMicros(), first));
-            copy();
-        } else if (!added.venues().isEmpty()) {
-            revise(0, Revision.CONFIGURATION, added, new LastWord(Timing.NONE, term.wallMicros()));
+    }
+
+    /** Shard 0 saves its stops and the file's new venues as soon as it may. */
+    private void saveWhatWaits() {
+        saveStops();
+        if (!newVenues().venues().isEmpty() && mayRevise()) {
+            revise(0, Revision.CONFIGURATION, newVenues(), new LastWord(Timing.NONE, term.wallMicros()));
+        }
+        if (!looking && !(own().stops().isEmpty() && newVenues().venues().isEmpty())) {
+            looking = true;
+            term.after(LOOK_NS, () -> {
+                looking = false;
+                saveWhatWaits();
+            });
         }
     }
 
-    private void copy() {
-        DeskVersion version = own().version();
-        if (copying || target.version().equals(version) || !target.past().supersedes(version)) {
-            return;
-        }
-        copying = true;
-        Revision next = target.past().nextFor(version);
-        if (next != null) {
-            propose(next);
-            term.whenCommitted(this::copied);
-        } else {
-            copyWhole(target.version().hash(), DeskChanges.slices(target.whole()), 0);
+    private void saveStops() {
+        for (DeskStop stop : own().stops()) {
+            if (mayRevise() && stop.canFollow(own().saved())) {
+                propose(stop.savedAfter(own().saved(), nowMicros()));
+            }
         }
     }
 
-    private void copyWhole(long token, List<DeskChange> slices, int index) {
-        if (index < slices.size()) {
-            term.leader.propose(new DeskCommand.StageDesk(token, index, slices.get(index)));
-            term.whenCommitted(() -> copyWhole(token, slices, index + 1));
-        } else {
-            term.leader.propose(new DeskCommand.AdoptDesk(token, slices.size()));
-            term.whenCommitted(this::copied);
+    private boolean mayRevise() {
+        return !own().forked() && !catchingUp();
+    }
+
+    private void requireMayRevise() {
+        if (own().forked()) {
+            throw new Refusal(Refusal.Kind.CONFLICT, DeskCopies.FORKED);
+        }
+        requireCaughtUp();
+    }
+
+    private void requireCaughtUp() {
+        if (catchingUp()) {
+            throw new Refusal(
+                    Refusal.Kind.UNAVAILABLE,
+                    "the desk cannot be edited until shard 0 has its newest copy, and it waits for " + whoMayBeAhead()
+                            + ". Kills and revocations still work");
         }
     }
 
-    private void copied() {
-        copying = false;
-        copy();
+    /** Empty if nobody. */
+    private String whoMayBeAhead() {
+        if (!reopening.uncompared().isEmpty()) {
+            return "the leaders of shards " + reopening.uncompared();
+        } else if (copier.copying() != null) {
+            return "a copy to be saved";
+        }
+        List<Integer> ahead = routers.routersAheadOf(own());
+        return ahead.isEmpty() ? "" : "routers " + ahead;
+    }
+
+    /** A statement may have been given up to the log's clock. */
+    private long nowMicros() {
+        return Math.max(term.wallMicros(), term.leader.ahead().clockMicros());
     }
 
     private void propose(Revision revision) {
         term.leader.propose(new DeskCommand.Revise(revision));
-    }
-
-    /** Most often the router's desk is only behind, and then shard 0 refuses the repair. */
-    private void compareLater() {
-        term.after(COMPARE_EVERY_NS, () -> {
-            if (!copying && target.revision() > 0 && !target.past().supersedes(own().version())) {
-                context.reviser().accept(DeskRepair.AUTHOR, DeskRepair.of(target, own()));
-            }
-            forkedForNs = DeskRepair.forked(target, own()) ? forkedForNs + COMPARE_EVERY_NS : 0;
-            if (forkedForNs > DeskRepair.PATIENCE_NS) {
-                heard(DeskRepair.withoutShard0(target, own()));
-            }
-            compareLater();
-        });
     }
 
     private boolean ordersRevisions() {

@@ -77,6 +77,16 @@ public final class DeskSource {
                 .allMatch(copy -> copy != null && desk.get().past().supersedes(copy));
     }
 
+    /** The routers in reach whose copies have revisions that this desk lacks. */
+    public List<Integer> routersAheadOf(Desk own) {
+        return links.stream()
+                .map(Link::router)
+                .filter(router -> !own.past().supersedes(copies.getOrDefault(router, DeskVersion.NONE)))
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
     public Link.Handler accept() {
         return new Reader();
     }

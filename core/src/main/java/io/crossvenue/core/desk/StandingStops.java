@@ -1,0 +1,116 @@
+package io.crossvenue.core.desk;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** Carries the kills and revocations of a forked desk's other copies over to one copy. */
+final class StandingStops {
+    private final Desk base;
+    private final List<DeskChange> changes = new ArrayList<>();
+    private Desk desk;
+
+    private StandingStops(Desk base) {
+        this.base = base;
+        desk = base;
+    }
+
+    /** The change also turns the desk's own switch on. */
+    static DeskChange of(List<Desk> others, Desk base) {
+        StandingStops stops = new StandingStops(base);
+        others.forEach(other -> stops.revokeAsIn(other, trader -> true));
+        if (!stops.desk.hasOperator()) {
+            others.forEach(stops::admitOperatorsOf);
+        }
+        if (!stops.desk.hasOperator()) {
+            // Each copy has shut out the other's operators, so this one's keep their keys.
+            stops.changes.clear();
+            stops.desk = base;
+            others.forEach(other -> stops.revokeAsIn(other, trader -> !trader.operator()));
+        }
+        Stream.concat(others.stream().flatMap(other -> other.kills().stream()), Stream.of(Kill.DESK))
+                .distinct()
+                .filter(stops.desk::knows)
+                .forEach(kill -> stops.add(new DeskChange.SetKill(kill, true)));
+        return new DeskChange.Together(List.copyOf(stops.changes));
+    }
+
+    /** To take all of a trader's keys also takes those that only this copy had given by then. An operator's role goes likewise. */
+    private void revokeAsIn(Desk other, Predicate<Trader> affected) {
+        int shared = base.past().lastSharedWith(other.past());
+        List<Revision> here = base.past().after(shared);
+        List<Revision> there = other.past().after(shared);
+        for (Trader own : base.traders()) {
+            Trader theirs = other.trader(own.name());
+            if (own.equals(theirs) || !affected.test(own)) {
+                continue;
+            }
+            long clearedMicros = lastMicros(there, change -> takesAllKeys(change, own.name()));
+            for (String key : own.keyHashes()) {
+                if (other.revoked(key)
+                        || (other.traderWithKeyHash(key) == null
+                                && clearedMicros > lastMicros(here, change -> gives(change, key)))) {
+                    add(new DeskChange.RevokeKey(own.name(), key));
+                }
+            }
+            Predicate<DeskChange> setsRole =
+                    change -> put(change, own.name()).findAny().isPresent();
+            if (own.operator()
+                    && theirs != null
+                    && !theirs.operator()
+                    && lastMicros(there, setsRole) >= lastMicros(here, setsRole)) {
+                add(new DeskChange.PutTraders(List.of(own.with(theirs.role()).withKeyHashes(List.of()))));
+            }
+        }
+        List<String> unknownHere = other.revokedKeys()
+                .filter(key -> !desk.revoked(key) && desk.traderWithKeyHash(key) == null)
+                .toList();
+        if (!unknownHere.isEmpty()) {
+            add(new DeskChange.PutRevokedKeys(unknownHere));
+        }
+    }
+
+    /** Somebody must be able to pick. The other copy may have replaced the only operator's key. */
+    private void admitOperatorsOf(Desk other) {
+        for (Trader operator : other.traders()) {
+            List<String> keys = operator.keyHashes().stream()
+                    .filter(key -> !desk.revoked(key) && desk.traderWithKeyHash(key) == null)
+                    .toList();
+            Trader own = desk.trader(operator.name());
+            if (operator.operator() && !keys.isEmpty() && (own == null || own.operator())) {
+                add(new DeskChange.PutTraders(List.of((own == null ? operator : own).withKeyHashes(keys))));
+            }
+        }
+    }
+
+    private void add(DeskChange change) {
+        changes.add(change);
+        desk = desk.recalling(change, 0);
+    }
+
+    /** It is -1 if no revision has such a change. */
+    private static long lastMicros(List<Revision> revisions, Predicate<DeskChange> wanted) {
+        return revisions.stream()
+                .filter(revision -> wanted.test(revision.change()))
+                .mapToLong(Revision::atMicros)
+                .max()
+                .orElse(-1);
+    }
+
+    private static boolean takesAllKeys(DeskChange change, String trader) {
+        return DeskChanges.each(change, DeskChange.RevokeKey.class)
+                        .anyMatch(new DeskChange.RevokeKey(trader, "")::equals)
+                || put(change, trader).anyMatch(row -> !row.keyHashes().isEmpty());
+    }
+
+    private static boolean gives(DeskChange change, String key) {
+        return DeskChanges.keysGiven(change).anyMatch(key::equals);
+    }
+
+    private static Stream<Trader> put(DeskChange change, String trader) {
+        return DeskChanges.each(change, DeskChange.PutTraders.class)
+                .flatMap(put -> put.traders().stream())
+                .filter(row -> row.name().equals(trader));
+    }
+}

@@ -1,0 +1,250 @@
+package io.crossvenue.core.desk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Random histories of the desk, cut at every point as by a restore, which then catches up or forks. */
+class RandomRestoresTest {
+    /** So few that history keeps them all whole. */
+    private static final int REVISIONS = 60;
+
+    /** These change no row by themselves, or only routers write them, to carry the others. */
+    private static final Set<Class<?>> CARRIERS = Set.of(
+            DeskChange.Together.class,
+            DeskChange.Late.class,
+            DeskChange.MissedKill.class,
+            DeskChange.IfStillAt.class,
+            DeskChange.IfNotEditedSince.class,
+            DeskChange.IfNotSwitchedSince.class,
+            DeskChange.Confirmed.class,
+            DeskChange.Repaired.class,
+            DeskChange.Forked.class,
+            DeskChange.Picked.class,
+            DeskChange.CopyPart.class,
+            DeskChange.Staged.class,
+            DeskChange.Abridged.class,
+            DeskChange.PutHistory.class,
+            DeskChange.PutRevokedKeys.class);
+
+    static IntStream seeds() {
+        return IntStream.rangeClosed(1, 12);
+    }
+
+    static IntStream manySeeds() {
+        return IntStream.rangeClosed(1, 100);
+    }
+
+    @Test
+    void theHistoriesHoldEveryKindOfChange() {
+        Set<Class<?>> kinds = new HashSet<>(CARRIERS);
+        seeds().forEach(seed -> history(seed, 2, REVISIONS)
+                .forEach(each -> kinds.add(each.change().getClass())));
+
+        assertThat(kinds).containsExactlyInAnyOrder(DeskChange.class.getPermittedSubclasses());
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aRestoredShardsDeskAndBooksEqualTheUncutOnes(int seed) {
+        List<Revision> all = history(seed, 2, REVISIONS);
+        ShardBooks uncut = new ShardBooks(all);
+        for (int cut = 1; cut < all.size(); cut++) {
+            Desk shorter = Desk.of(all.subList(0, (cut + all.size()) / 2));
+            ShardBooks direct = new ShardBooks(all.subList(0, cut)).meet(uncut.desk());
+            ShardBooks inTwoSteps =
+                    new ShardBooks(all.subList(0, cut)).meet(shorter).meet(uncut.desk());
+
+            assertThat(direct.doubts() + inTwoSteps.doubts()).isEmpty();
+            assertSame(uncut, direct, "a restored shard", cut);
+            assertSame(uncut, inTwoSteps, "one that met a shorter copy first", cut);
+            assertSame(uncut, inTwoSteps.meet(shorter), "one that met it afterwards", cut);
+        }
+    }
+
+    /** The routers ask to free the same names again as soon as they are up. Shard 0 frees them once it has the newest copy. */
+    @ParameterizedTest
+    @MethodSource("manySeeds")
+    void soTheyDoOnceShard0HasFreedNames(int seed) {
+        List<Revision> all = history(seed, 2, REVISIONS);
+        for (int cut = 1; cut < all.size(); cut++) {
+            List<Revision> lost = lostBranch(all, cut);
+            ShardBooks uncut = new ShardBooks(lost);
+            ShardBooks first = new ShardBooks(all.subList(0, cut));
+            List<Retired> due = List.copyOf(first.desk().ends().retired());
+            first.meet(uncut.desk());
+            for (ShardBooks each : List.of(first, uncut)) {
+                each.save(
+                        Revision.UPKEEP,
+                        free(due.stream().filter(each.desk().ends().retired()::contains)));
+            }
+
+            assertSame(uncut, first, "shard 0", cut);
+            assertSame(uncut, new ShardBooks(lost).meet(first.desk()), "a shard that lost nothing", cut);
+        }
+    }
+
+    /** It takes a second restore, to the other copy. Only the shard that has freed a name can lose its costs, and it says so. */
+    @ParameterizedTest
+    @MethodSource("manySeeds")
+    void aCopyThatTurnsUpAfterShard0HasFreedNamesLosesNoCostSilently(int seed) {
+        List<Revision> all = history(seed, 2, REVISIONS);
+        for (int cut = 1; cut < all.size(); cut++) {
+            List<Revision> freed = new ArrayList<>(all.subList(0, cut));
+            Desk backup = Desk.of(freed);
+            freed.add(new ShardBooks(freed)
+                    .save(Revision.UPKEEP, free(backup.ends().retired().stream()))
+                    .desk()
+                    .past()
+                    .last());
+
+            assertEitherPickIsRight(lostBranch(all, cut), freed, cut);
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("manySeeds")
+    void afterAnyForkEveryShardHasThePickedCopy(int seed) {
+        List<Revision> all = history(seed, 2, REVISIONS);
+        for (int cut = 1; cut < all.size(); cut += 2) {
+            List<Revision> other = grown(all.subList(0, cut), 1_000 * seed + cut, 2, cut + 1 + (seed + cut) % 12);
+
+            assertEitherPickIsRight(lostBranch(all, cut), other, cut);
+        }
+    }
+
+    private static void assertEitherPickIsRight(List<Revision> one, List<Revision> other, int cut) {
+        assertPickIsRight(one, other, cut);
+        assertPickIsRight(other, one, cut);
+    }
+
+    private static void assertPickIsRight(List<Revision> kept, List<Revision> dropped, int cut) {
+        ShardBooks wanted = new ShardBooks(kept);
+        ShardBooks winner = new ShardBooks(kept).meet(Desk.of(dropped));
+        ShardBooks loser = new ShardBooks(dropped).meet(winner.desk());
+        assertThat(loser.desk().forked()).isTrue();
+        assertThat(loser.desk().version()).isEqualTo(winner.desk().version());
+        assertThat(loser.books()).as("while forked, cut at %d", cut).isEqualTo(new ShardBooks(dropped).books());
+
+        String id = wanted.desk().version().id();
+        Desk picked = DeskCopies.pick(loser.desk(), id, 7, "olga", 0);
+        List<String> foretold = OwnRows.in(loser.desk()).stream()
+                .filter(copy -> copy.copy().id().equals(id))
+                .flatMap(copy -> copy.lostCosts().stream())
+                .toList();
+
+        assertSame(wanted, winner.meet(picked), "a shard that had that copy", cut);
+        assertSame(wanted, new ShardBooks(kept.subList(0, cut)).meet(picked), "a shard from before the fork", cut);
+        assertThat(winner.doubts()).isEmpty();
+        assertNothingOfTheOtherIsLost(Desk.of(dropped), wanted.desk(), picked);
+        loser.meet(picked);
+        assertThat(rows(loser.desk())).isEqualTo(rows(picked));
+        assertThat(loser.stakesBeside(foretold))
+                .as("the other shard, cut at %d", cut)
+                .isEqualTo(wanted.stakesBeside(foretold));
+        assertThat(loser.doubts().isEmpty()).isEqualTo(foretold.isEmpty());
+        assertThat(foretold).allMatch(loser.doubts()::contains);
+        if (!loser.doubts().contains("had freed")) {
+            assertThat(loser.money()).as("the other shard, cut at %d", cut).isEqualTo(wanted.money());
+        }
+    }
+
+    /** Its kills and revocations stand, and its other rows can still be read. */
+    private static void assertNothingOfTheOtherIsLost(Desk dropped, Desk kept, Desk picked) {
+        assertThat(picked.kills())
+                .contains(Kill.DESK)
+                .containsAll(kept.kills())
+                .containsAll(dropped.kills().stream().filter(picked::knows).toList());
+        assertThat(picked.hasOperator()).isTrue();
+        assertThat(Stream.concat(dropped.revokedKeys(), kept.revokedKeys()))
+                .filteredOn(key -> !picked.revoked(key))
+                .as("only where each copy has shut out the other's operators")
+                .allMatch(key -> picked.traderWithKeyHash(key).operator()
+                        && kept.traders().stream()
+                                .filter(Trader::operator)
+                                .allMatch(operator -> operator.equals(picked.trader(operator.name()))));
+        Set<Object> known = rows(new DeskChange.Together(
+                OwnRows.in(Desk.of(picked.whole())).get(0).rows()));
+        known.addAll(rows(kept));
+        assertThat(known).containsAll(rows(dropped));
+    }
+
+    private static List<Revision> lostBranch(List<Revision> all, int cut) {
+        return all.subList(0, Math.min(all.size(), cut + 1 + cut % 20));
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void whereHistoryIsAbridgedARestoredShardsBooksDifferOnlyIfItsAlertSaysSo(int seed) {
+        List<Revision> all = history(seed, 12, 2 * REVISIONS);
+        ShardBooks uncut = new ShardBooks(all);
+        for (int cut = 1; cut < REVISIONS; cut++) {
+            ShardBooks restored = new ShardBooks(all.subList(0, cut)).meet(uncut.desk());
+
+            assertThat(rows(restored.desk())).isEqualTo(rows(uncut.desk()));
+            if (!restored.books().equals(uncut.books())) {
+                assertThat(restored.doubts()).as("cut at %d", cut).contains("history");
+            }
+        }
+    }
+
+    private static DeskChange free(Stream<Retired> names) {
+        return new DeskChange.FreeNames(names.map(Retired::contract).toList());
+    }
+
+    private static List<Revision> history(int seed, int rowsMax, int length) {
+        return grown(Desks.FIRST.history(), seed, rowsMax, length);
+    }
+
+    private static List<Revision> grown(List<Revision> start, int seed, int rowsMax, int length) {
+        RandomHistory random = new RandomHistory(seed, rowsMax);
+        List<Revision> all = new ArrayList<>(start);
+        for (Desk desk = Desk.of(start); all.size() < length; desk = desk.after(all.get(all.size() - 1))) {
+            all.add(random.next(desk));
+        }
+        return all;
+    }
+
+    private static void assertSame(ShardBooks uncut, ShardBooks shard, String which, int cut) {
+        // After a fork, the other copy's kills and revocations stand too.
+        boolean forked = !shard.desk().version().equals(uncut.desk().version());
+        assertThat(rows(shard.desk()).stream().filter(row -> !forked || !isAboutKeys(row)))
+                .as("the desk of %s, cut at %d", which, cut)
+                .hasSameElementsAs(rows(uncut.desk()).stream()
+                        .filter(row -> !forked || !isAboutKeys(row))
+                        .toList());
+        assertThat(shard.desk().kills().containsAll(uncut.desk().kills()))
+                .as("the switches, cut at %d", cut)
+                .isTrue();
+        assertThat(shard.books()).as("the books of %s, cut at %d", which, cut).containsExactlyEntriesOf(uncut.books());
+    }
+
+    private static boolean isAboutKeys(Object row) {
+        return row instanceof Trader || row instanceof String;
+    }
+
+    /** All that a snapshot stores, so that a new table is compared too. */
+    private static Set<Object> rows(Desk desk) {
+        return rows(desk.whole());
+    }
+
+    private static Set<Object> rows(DeskChange tables) {
+        return DeskChanges.each(tables, DeskChange.class)
+                .filter(part -> !(part instanceof DeskChange.PutHistory
+                        || part instanceof DeskChange.SetKill
+                        || part instanceof DeskChange.CopyPart))
+                .<Object>flatMap(part -> part instanceof DeskChange.OfRows<?> table
+                        ? table.rows().stream()
+                        : part instanceof DeskChange.PutVenues put ? put.venues().stream() : Stream.of(part))
+                .collect(Collectors.toCollection(HashSet::new));
+    }
+}
