@@ -97,6 +97,7 @@ A file describes the code as it was when it was written. [The manual](../README.
 
 - [Where a contract's life is kept](contract-life.md)
 - [Forks and bounds of the desk](desk-forks.md)
+- [The desk's settings do not fork](desk-does-not-fork.md)
 - [Leads about the desk's controls that changed no code](desk-leads.md)
 - [Edits to the desk](edits.md)
 - [Reading what people write](reading-input.md)

@@ -9,11 +9,13 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Random histories of the desk, cut at every point as by a restore, which then catches up or forks. */
+@Tag("slow")
 class RandomRestoresTest {
     /** So few that history keeps them all whole. */
     private static final int REVISIONS = 60;

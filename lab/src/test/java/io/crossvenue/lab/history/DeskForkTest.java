@@ -37,12 +37,14 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Shard 0 is restored from a backup, and so loses changes to the desk that others still hold. */
+@Tag("slow")
 class DeskForkTest {
     private static final Kill ANNS_SWITCH = new Kill(Kill.Scope.TRADER, ANN.name());
 
