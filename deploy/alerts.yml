@@ -61,6 +61,12 @@ groups:
         annotations:
           summary: "Shard {{ $labels.shard }} has lost history, so the desk has stopped. 'crossvenue admin health' says what may be missing."
 
+      - alert: AwaitsReopen
+        expr: max by (shard) (crossvenue_awaits_reopen) == 1
+        labels: {severity: page}
+        annotations:
+          summary: "Shard {{ $labels.shard }} is back from a long outage, and trades nothing until you run 'crossvenue admin reopen'."
+
       - alert: VenuesUnchecked
         expr: max by (shard) (crossvenue_venues_unchecked) > 0
         for: 30s

@@ -70,6 +70,7 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [The Raft library, and how much of it we use](raft-library.md)
 - [Readiness after a start, and a pull's cancels](ready-and-pulls.md)
 - [A pull that only a dead router knows of](possible-pulls.md)
+- [Waiting for an operator after a long outage](long-outages.md)
 - [What a throw in a leader ends](failures-of-a-leader.md)
 - [Reconciling after random faults](reconciling-after-faults.md)
 - [Leads about recovery, and what became of them](recovery-leads.md)

@@ -1,5 +1,7 @@
 # A pull that only a dead router knows of
 
+This was the rule of 0.6.0. [Waiting after a long outage](long-outages.md) has replaced it.
+
 **The problem.** A pull happens outside the log. If its router dies, the others notice it only by a cancel that the log lacks. An order whose child was already being recalled, or that had none, rested again and filled.
 
 **The rule.** After a loss of the majority, orders from before it send nothing until a pull is ruled out. They pause as `possible-pull`. New orders trade. Any of these rules it out:

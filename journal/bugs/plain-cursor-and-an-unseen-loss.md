@@ -1,6 +1,6 @@
 # A plain cursor hears of no loss that no venue saw
 
-This is open.
+This was open in 0.6.0, as described below. [The wait after a long outage](../long-outages.md) now gives the gap, unless the backup is under 30 s old.
 
 **Found by** a model-run reviewer of changed tests.
 

@@ -118,6 +118,7 @@
  * @property {string} [lostHistory]
  * @property {Kill[]} kills in force on this shard
  * @property {string[]} uncheckedVenues
+ * @property {boolean} awaitsReopen
  * @property {VenueHealth[]} venues
  * @property {UnknownChild[]} oldestUnknown
  * @property {{at: string, by: string, text: string}[]} alerts

@@ -51,7 +51,7 @@ const HOLDS = {
   "no-venue": "its venues are out of reach, or switched off",
   "venues-halted": "its venues are halted",
   "awaits-renewal": "its lease must be renewed first",
-  "possible-pull": "a router that is away may have pulled the desk's children",
+  "awaits-reopen": "after a long outage, an operator must run crossvenue admin reopen",
   "clocks-disagree": "withdrawn while the routers' clocks disagree on whether it has expired",
   expiring: "withdrawn ahead of its expiry, when too many orders expire to cancel at once",
   "venues-rejecting": "its venues keep rejecting its children",

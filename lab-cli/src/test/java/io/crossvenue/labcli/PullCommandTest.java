@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** An operator pulls the desk's children from one of three real routers that are cut off from each other. */
-@Timeout(120)
+@Timeout(180)
 @Tag("slow")
 class PullCommandTest {
     @RegisterExtension
@@ -46,7 +46,7 @@ class PullCommandTest {
 
         assertThat(pull.exit()).as("%s", pull).isZero();
         assertThat(pull.err()).contains("displaces any leader's logon");
-        assertThat(pull.out()).contains("No child is live");
+        assertThat(pull.out()).contains("No child is live", "the desk is stopped", "admin reopen");
         api.call(401, operator, "pullChildren", "");
         String rescue = Files.readString(Path.of(CLUSTER.info().routers().get(0).dataDir(), "rescue.key"))
                 .strip();
@@ -60,6 +60,16 @@ class PullCommandTest {
         terminal.await("admin health", "Kill switches that are on");
         terminal.await("list", "cancelled");
         assertThat(childIds()).isNotEmpty().isEqualTo(children);
+
+        terminal.await("admin health", "these shards wait for 'crossvenue admin reopen'");
+        terminal.json("admin unkill desk");
+        assertThat(api.call(200, "", "getStatus", "").path("waitingFor").asText())
+                .contains("crossvenue admin reopen");
+        assertThat(api.call(503, "", "checkReady", "").toString()).contains("crossvenue admin reopen");
+        api.call(403, CLUSTER.key(0), "reopen", "");
+        terminal.json("admin reopen");
+        api.call(204, operator, "reopen", "");
+        terminal.json("buy C0 100 0.40 --tif gtc");
     }
 
     private List<String> childIds() throws Exception {

@@ -2,7 +2,6 @@ package io.crossvenue.replication;
 
 import static io.crossvenue.replication.MoveTest.change;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.platform.Address;
 import io.crossvenue.replication.placement.PlacementPlanner;
@@ -18,10 +17,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
-/** Three founders are replaced by three added routers, and are then restored from before that. */
+/** Three founders are replaced by three added routers, and are then restored from before that. Where replication cannot see the other side, {@code RestoredRetiredRoutersTest} shows that no order trades. */
 @Tag("slow")
 class TwoHistoriesTest {
     private static final List<Integer> FOUNDERS = List.of(0, 1, 2);
@@ -44,20 +41,6 @@ class TwoHistoriesTest {
         IntStream.range(0, 6).forEach(router -> grown.machine(router).powerOff());
         FOUNDERS.forEach(grown::start);
         assertThat(grown.commitsAnything()).as("alone, after a power cut").isFalse();
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "Nothing tells this from a restore of the whole cluster",
-            withExceptions = MultipleFailuresError.class)
-    void norDoTheyWhileTheAddedRoutersAreDown() {
-        Cluster grown = grownAwayFromRestoredRouters();
-        IntStream.range(3, 6).forEach(router -> grown.machine(router).powerOff());
-
-        FOUNDERS.forEach(grown::startOnItsOwnHistory);
-        grown.warm();
-
-        assertSoftly(promise -> promise.assertThat(grown.leaders(0)).isEmpty());
     }
 
     /** Nothing says which restore was meant, so each side may be the one to keep, whichever was the last to start. */
@@ -271,25 +254,6 @@ class TwoHistoriesTest {
         assertBothSidesWait(grown.warm().warm());
         FOUNDERS.forEach(router -> grown.machine(router).powerOff());
         assertThat(commitAmong(grown.warm().warm(), ADDED)).isEqualTo(entries + 10);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "They must go on without retired routers, so they cannot wait for their word",
-            withExceptions = MultipleFailuresError.class)
-    void addedRoutersThatWereFrozenDuringARestoreCommitNothingAfterIt() {
-        Cluster grown = grownAwayFromRestoredRouters();
-        HashChain leader = grown.ledger(grown.leader());
-        long entries = leader.count;
-        ADDED.forEach(router -> grown.host(router).pause());
-        FOUNDERS.forEach(grown::startOnItsOwnHistory);
-        grown.warm();
-
-        ADDED.forEach(router -> grown.host(router).resume());
-        leader.propose(40);
-        boolean committed = grown.world.runUntil(() -> leader.count > entries, Duration.ofSeconds(5));
-
-        assertSoftly(promise -> promise.assertThat(committed).isFalse());
     }
 
     private static void assertBothSidesWait(Cluster grown) {

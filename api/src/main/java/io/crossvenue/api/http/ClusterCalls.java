@@ -108,6 +108,10 @@ final class ClusterCalls {
                 .thenApply(saved -> HttpAnswer.empty(204));
     }
 
+    CompletableFuture<HttpAnswer> reopen(HttpCall call) {
+        return apiThread.front().reopen(call.trader().name(), call.timing()).thenApply(saved -> HttpAnswer.empty(204));
+    }
+
     private static IntactStarts intactStarts(HttpCall call) {
         if (call.saysNothing()) {
             return IntactStarts.NONE;

@@ -48,7 +48,7 @@ final class PullCalls {
 
     private static void write(JsonOut out, PullReport report) {
         out.flag("done", report.done())
-                .textIfAny("killRequestUnsaved", report.unsaved())
+                .word("stop", report.stop())
                 .list(
                         "sessions",
                         report.sessions(),

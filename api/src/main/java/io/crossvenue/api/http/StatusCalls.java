@@ -7,6 +7,7 @@ import io.crossvenue.api.metrics.Metrics;
 import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskCopies;
+import io.crossvenue.core.history.OutageState;
 import io.crossvenue.platform.real.TlsProvider;
 import io.crossvenue.replication.NextStep;
 import io.crossvenue.replication.ReplicaStatus;
@@ -48,6 +49,8 @@ final class StatusCalls {
                                 replicas,
                                 (out, shards) -> out.number("id", local.id())
                                         .flag("ready", whyNotReady(shards).isEmpty())
+                                        .text("waitingFor", whyNotReady(shards))
+                                        .flag("awaitsReopen", apiThread.front().awaitsReopen())
                                         .flag(
                                                 "serving",
                                                 allServe && apiThread.front().ready())
@@ -134,6 +137,9 @@ final class StatusCalls {
     }
 
     private String whyNotReady(List<Front.ReplicaView> replicas) {
+        if (apiThread.front().awaitsReopen()) {
+            return OutageState.WAITING;
+        }
         for (Front.ReplicaView replica : replicas) {
             if (!replica.status().ready()) {
                 return "shard " + replica.shard() + " is waiting: "

@@ -35,6 +35,7 @@ public final class HealthJson {
                 .textIfAny("lostHistory", shard.lostHistory())
                 .number("deskRevision", shard.desk().revision())
                 .texts("uncheckedVenues", shard.uncheckedVenues())
+                .flag("awaitsReopen", shard.awaitsReopen())
                 .list("venues", shard.venues(), HealthJson::venue)
                 .list("unknownSymbols", shard.unknownSymbols(), HealthJson::listing)
                 .list("crossedListings", shard.crossedListings(), HealthJson::listing)

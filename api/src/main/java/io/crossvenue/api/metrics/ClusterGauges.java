@@ -69,6 +69,11 @@ final class ClusterGauges {
                 "Venues that have not listed their children since a start with no witness",
                 shards,
                 health -> health.uncheckedVenues().size());
+        set(
+                "awaits.reopen",
+                "1 if trading waits for an operator after a long outage",
+                shards,
+                health -> bit(health.awaitsReopen()));
         set("orders.open", "Orders that are not final", shards, ShardHealth::openOrders);
         set("orders.paused", "Orders that wait for a venue or an operator", shards, ShardHealth::pausedOrders);
         set("children.unknown", "Children unanswered for 100 ms or more", shards, ShardHealth::unknownChildren);

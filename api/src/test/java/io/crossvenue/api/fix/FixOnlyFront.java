@@ -137,6 +137,16 @@ abstract class FixOnlyFront implements Front {
     }
 
     @Override
+    public CompletableFuture<?> reopen(String by, Timing timing) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public boolean awaitsReopen() {
+        return false;
+    }
+
+    @Override
     public CompletableFuture<?> waive(String by, String venue, IntactStarts intact, Timing timing) {
         throw new UnsupportedOperationException();
     }

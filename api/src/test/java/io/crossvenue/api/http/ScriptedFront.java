@@ -89,6 +89,7 @@ final class ScriptedFront implements Front {
     volatile Function<Cursor, CompletableFuture<Page>> onPage = from -> page(null);
     volatile boolean ready = true;
     volatile boolean reopening;
+    volatile boolean awaitsReopen;
     volatile boolean listingsInUse;
     volatile boolean shardAway;
     volatile List<Integer> outOfReach = List.of();
@@ -417,6 +418,17 @@ final class ScriptedFront implements Front {
     public CompletableFuture<Order> settleByHand(
             String by, String childId, List<Execution> fills, String note, boolean route, Timing timing) {
         return refuse(Refusal.Kind.UNAVAILABLE);
+    }
+
+    @Override
+    public CompletableFuture<?> reopen(String by, Timing timing) {
+        awaitsReopen = false;
+        return CompletableFuture.completedFuture(true);
+    }
+
+    @Override
+    public boolean awaitsReopen() {
+        return awaitsReopen;
     }
 
     @Override

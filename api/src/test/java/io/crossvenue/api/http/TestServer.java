@@ -242,7 +242,7 @@ final class TestServer implements LocalRouter, AutoCloseable {
 
     @Override
     public CompletableFuture<PullReport> pullReport() {
-        return CompletableFuture.completedFuture(new PullReport(List.of(), ""));
+        return CompletableFuture.completedFuture(new PullReport(List.of(), PullReport.Stop.NOT_YET));
     }
 
     @Override

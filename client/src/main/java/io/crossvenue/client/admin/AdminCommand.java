@@ -53,6 +53,7 @@ import picocli.CommandLine.Command;
             PlacementCommands.SetZones.class,
             ClusterCommands.HandOver.class,
             ClusterCommands.Vouch.class,
+            ClusterCommands.Reopen.class,
             ClusterCommands.Waive.class,
             PullCommand.class,
         })

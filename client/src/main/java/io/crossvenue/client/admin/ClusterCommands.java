@@ -31,6 +31,10 @@ final class ClusterCommands {
                                     "why=deskFork")
                             .section("Trading has stopped", shardsWith(health, "lostHistory"), "shard why=lostHistory")
                             .section(
+                                    "After a long outage, these shards wait for 'crossvenue admin reopen'",
+                                    shardsWith(health, "awaitsReopen"),
+                                    "shard")
+                            .section(
                                     "Orders wait for these venues to list their children, or for 'admin waive'",
                                     shardsWith(health, "uncheckedVenues"),
                                     "shard venues=uncheckedVenues")
@@ -63,8 +67,9 @@ final class ClusterCommands {
         private static List<JsonNode> shardsWith(JsonNode health, String field) {
             return health.path("shards")
                     .valueStream()
-                    .filter(shard ->
-                            shard.path(field).isTextual() || !shard.path(field).isEmpty())
+                    .filter(shard -> shard.path(field).isTextual()
+                            || shard.path(field).booleanValue()
+                            || !shard.path(field).isEmpty())
                     .toList();
         }
 
@@ -95,6 +100,20 @@ final class ClusterCommands {
             show(
                     body().put("router", router),
                     (out, asked) -> out.line(asked, "Router {router} is handing over; see 'admin health'."));
+        }
+    }
+
+    @Command(
+            name = "reopen",
+            description = "Let the desk trade after over 30 s without a majority. A repeat changes nothing.")
+    static final class Reopen extends OperatorCommand {
+        @Override
+        protected void run(ApiClient api) throws IOException, InterruptedException {
+            api.call("POST", admin("reopen"), null);
+            show(
+                    body().put("awaitsReopen", false),
+                    (out, done) ->
+                            out.line(done, "No shard waits after an outage now. Kill switches stay as they are."));
         }
     }
 

@@ -3,17 +3,22 @@ package io.crossvenue.client.admin;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.crossvenue.client.ApiClient;
 import java.io.IOException;
+import java.time.Duration;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
-/** Cancels the desk's children from one router, and waits for the venues to confirm it. */
+/** Cancels the desk's children from one router, and waits until the venues have confirmed it and the desk is stopped. */
 @Command(
         name = "pull",
         description =
                 "With no majority, cancel all of the desk's children from one router. Its logon displaces any leader's at each venue."
-                        + " The router turns on the desk's kill switch when it next reaches a leader.")
+                        + " It then waits, for about 30 s at most, until the desk is sure to stay stopped.")
 final class PullCommand extends OperatorCommand {
     private static final long POLL_MILLIS = 200;
+    private static final Duration STOP_WITHIN = Duration.ofSeconds(45);
+    private static final String CLEAR = "No child is live at any venue.";
+    private static final String UNCLEAR =
+            "Children may still be live where a failure is shown. Pull again, or call that venue.";
 
     @Parameters(paramLabel = "ROUTER", description = "The id of a running router that can reach the venues.")
     int router;
@@ -30,25 +35,43 @@ final class PullCommand extends OperatorCommand {
         boolean clear = report.path("sessions")
                 .valueStream()
                 .allMatch(session -> session.path("failure").asText().isEmpty());
+        if (isUnstopped(report)) {
+            // The wait is long, and the operator must hear of the children at once.
+            err().println(
+                            (clear ? CLEAR : UNCLEAR)
+                                    + " The desk is not stopped yet: waiting for a leader to save the kill switch,"
+                                    + " or for 30 s without one. If this is interrupted, run 'crossvenue admin kill desk' once a majority is back.");
+        }
+        long deadline = System.nanoTime() + STOP_WITHIN.toNanos();
+        while (isUnstopped(report) && System.nanoTime() - deadline < 0) {
+            Thread.sleep(POLL_MILLIS);
+            report = one.get(admin("pull"));
+        }
         show(
                 report,
                 (out, pulled) -> out.table(pulled.path("sessions"), "shard venue found stillLive=live failure")
                         .gap()
-                        .line(
-                                pulled,
-                                clear
-                                        ? "No child is live at any venue."
-                                        : "Children may still be live where a failure is shown. Pull again, or call that venue.")
-                        .line(
-                                pulled,
-                                pulled.has("killRequestUnsaved")
-                                        ? "The kill request could not be saved ({killRequestUnsaved}). If this router restarts before a leader is back, use: crossvenue admin kill desk"
-                                        : "The desk's kill switch goes on when this router reaches a leader. To trade after that: crossvenue admin unkill desk")
-                        .line(
-                                pulled,
-                                "No kill is saved in the cluster yet. If this router goes down first, new orders can trade until you use: crossvenue admin kill desk"));
-        if (!clear) {
+                        .line(pulled, clear ? CLEAR : UNCLEAR)
+                        .line(pulled, stopInWords(pulled)));
+        if (!clear || isUnstopped(report)) {
             failAfterwards();
         }
+    }
+
+    private static boolean isUnstopped(JsonNode report) {
+        return report.path("stop").asText().equals("not-yet");
+    }
+
+    private static String stopInWords(JsonNode report) {
+        return switch (report.path("stop").asText()) {
+            case "kill-switch" ->
+                "The desk is stopped: its kill switch is on. To trade again: crossvenue admin unkill desk";
+            case "long-outage" ->
+                "No leader has been in reach for 30 s, so the desk is stopped, unless a majority is running beyond a partition."
+                        + " To trade once one is back: crossvenue admin reopen, and then crossvenue admin unkill desk";
+            default ->
+                "The desk is not stopped yet. This router turns on the kill switch when it reaches a leader."
+                        + " If it restarts first, run: crossvenue admin kill desk";
+        };
     }
 }

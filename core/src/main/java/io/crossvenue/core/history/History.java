@@ -5,7 +5,6 @@ import io.crossvenue.core.history.HistoryState.Checkpoint;
 import io.crossvenue.core.history.HistoryState.Restart;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderKey;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What may be read of a ledger's {@link HistoryIntegrity}. Only commands change it. */
@@ -79,21 +78,9 @@ public interface History {
     @Nullable
     DoubtedCancel doubtedCancel();
 
-    List<PossiblePull> possiblePulls();
+    OutageState outages();
 
-    /** See {@link HistoryState#routers}. */
-    List<RouterSeat> routers();
-
-    /** When the majority last came back with a pull possible; 0 if none is. */
-    default long pullPossibleAtMicros() {
-        return possiblePulls().isEmpty()
-                ? 0
-                : possiblePulls().get(possiblePulls().size() - 1).atMicros();
-    }
-
-    boolean mayHaveBeenPulled(Order order);
-
-    /** Whether the order may send nothing yet: the shard is closed, a venue that it could have used is awaited, or it {@link #mayHaveBeenPulled}. */
+    /** Whether the order may send nothing yet: the shard is closed or {@link OutageState#held}, or a venue that it could have used is awaited. */
     boolean holds(Order order);
 
     /** An order's stop stands for the cancels of all its children. */

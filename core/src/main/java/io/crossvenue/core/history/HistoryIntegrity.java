@@ -14,12 +14,10 @@ import io.crossvenue.core.order.Note;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.core.order.OrderKey;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,8 +30,6 @@ public final class HistoryIntegrity implements History {
 
     /** A cancel that an earlier release sent may still be on its way during the first list. */
     private static final int LISTS_TO_TRUST_CANCELS = 2;
-
-    private static final int POSSIBLE_PULLS_MAX = 8;
 
     private final Owner ledger;
     private final Map<String, Checkpoint> checkpoints = new TreeMap<>();
@@ -53,8 +49,7 @@ public final class HistoryIntegrity implements History {
     private ForgottenOrders forgotten;
     private ForgottenOrders lostFills;
     private long unnamedMicros;
-    private List<PossiblePull> possiblePulls;
-    private List<RouterSeat> routers;
+    private OutageState outages;
     private @Nullable DoubtedCancel doubtedCancel;
 
     /** The rest of the ledger. */
@@ -90,8 +85,7 @@ public final class HistoryIntegrity implements History {
         forgotten = ForgottenOrders.of(state.forgotten());
         lostFills = ForgottenOrders.of(state.lostFills());
         unnamedMicros = state.unnamedMicros();
-        possiblePulls = state.possiblePulls();
-        routers = state.routers();
+        outages = state.outages();
         doubtedCancel = state.doubtedCancel();
         state.cancels().forEach(this::remember);
     }
@@ -111,10 +105,11 @@ public final class HistoryIntegrity implements History {
                 mayBePull,
                 forgotten,
                 unnamedMicros,
-                possiblePulls,
-                routers,
+                null,
+                null,
                 lostFills,
-                doubtedCancel);
+                doubtedCancel,
+                outages);
     }
 
     @Override
@@ -204,23 +199,13 @@ public final class HistoryIntegrity implements History {
     }
 
     @Override
-    public List<PossiblePull> possiblePulls() {
-        return possiblePulls;
-    }
-
-    @Override
-    public List<RouterSeat> routers() {
-        return routers;
-    }
-
-    @Override
-    public boolean mayHaveBeenPulled(Order order) {
-        return !possiblePulls.isEmpty() && possiblePulls.stream().anyMatch(pull -> pull.holds(order, ledger.desk()));
+    public OutageState outages() {
+        return outages;
     }
 
     @Override
     public boolean holds(Order order) {
-        if (mayHaveBeenPulled(order)) {
+        if (outages.held()) {
             return true;
         }
         if (order.number() > restart.ordersThrough()
@@ -228,8 +213,11 @@ public final class HistoryIntegrity implements History {
             return false;
         }
         Contract contract = ledger.desk().contract(order.key().contract());
-        return restart.closed()
-                || restart.awaited().stream().anyMatch(venue -> PossiblePull.mayUse(order, contract, venue));
+        return restart.closed() || restart.awaited().stream().anyMatch(venue -> mayUse(order, contract, venue));
+    }
+
+    private static boolean mayUse(Order order, @Nullable Contract contract, String venue) {
+        return order.terms().options().allows(venue) && (contract == null || contract.on(venue) != null);
     }
 
     @Override
@@ -258,11 +246,6 @@ public final class HistoryIntegrity implements History {
 
     /** A shard that was restored alone copies old revisions, and those are no answer to this loss. */
     public void revised(Desk before, Revision revision) {
-        if (revision.change().equals(new DeskChange.SetKill(Kill.DESK, false))) {
-            possiblePulls = possiblePulls.stream()
-                    .filter(pull -> pull.atMicros() > revision.atMicros())
-                    .toList();
-        }
         if (loss == null) {
             return;
         }
@@ -283,38 +266,31 @@ public final class HistoryIntegrity implements History {
         }
     }
 
-    /** Each outage has a doubt of its own, since a child from between two can rule out only the later pull. */
-    public boolean majorityReturned(Predicate<PossiblePull> holdsAnOrder, long atMicros) {
-        List<PossiblePull> next =
-                new ArrayList<>(possiblePulls.stream().filter(holdsAnOrder).toList());
-        if (next.size() == POSSIBLE_PULLS_MAX) {
-            PossiblePull oldest = next.remove(0);
-            next.set(0, oldest.through(next.get(0)));
-        }
-        next.add(new PossiblePull(atMicros, ledger.lastNumber(), List.of(), routers));
-        return doubt(List.copyOf(next));
+    public boolean majoritySeen(OutageState.Reading seen) {
+        outages = outages.withMajorityAt(seen);
+        return true;
     }
 
-    public boolean childOutlasted(String venue, long acknowledgedAtMicros) {
-        return doubt(possiblePulls.stream()
-                .map(pull -> pull.isRuledOutBy(venue, acknowledgedAtMicros) ? pull.ruledOutAt(venue) : pull)
-                .toList());
+    /** A second outage renews a hold, so that an operator's word from before it does not lift that. */
+    public boolean longOutage(String evidence, OutageState.@Nullable Dispute dispute, long version, long atMicros) {
+        outages = outages.heldAt(atMicros, version, dispute);
+        ledger.alert(
+                new Note(
+                        atMicros,
+                        "router",
+                        evidence
+                                + ", so it takes no new order and sends no new child. If somebody pulled the desk's children"
+                                + " or restored a disk meanwhile, see the runbook first. To trade, run: crossvenue admin reopen"));
+        ledger.rulesChanged();
+        return true;
     }
 
-    public boolean noRouterPulled(List<RouterSeat> heard) {
-        boolean changed = !heard.equals(routers);
-        routers = heard;
-        return doubt(possiblePulls.stream()
-                        .filter(pull -> !heard.containsAll(pull.routers()))
-                        .toList())
-                || changed;
-    }
-
-    private boolean doubt(List<PossiblePull> next) {
-        if (next.equals(possiblePulls)) {
+    public boolean reopenAfterOutage(String by, String why, long atMicros) {
+        if (!outages.held()) {
             return false;
         }
-        possiblePulls = next;
+        outages = outages.reopened();
+        ledger.alert(new Note(atMicros, by, why));
         ledger.rulesChanged();
         return true;
     }

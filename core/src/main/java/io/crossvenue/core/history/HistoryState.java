@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  * @param mayBePull the only sign of {@code loss} is a cancel that the log lacks
  * @param forgotten see {@link ForgottenOrders}
  * @param unnamedMicros an order that was lost before this time may be missing from {@code forgotten}
- * @param possiblePulls those that orders may wait for, oldest first
- * @param routers the data folders that were in use when all routers were last in touch
+ * @param possiblePulls only in snapshots of release 0.6.0, and dropped
+ * @param routers likewise
  * @param lostFills as {@code forgotten}, with each {@link LostFills#mark} for a tag
  * @param doubtedCancel the latest one, until a leader has judged it
  */
@@ -42,10 +42,11 @@ public record HistoryState(
         boolean mayBePull,
         List<Long> forgotten,
         long unnamedMicros,
-        List<PossiblePull> possiblePulls,
-        List<RouterSeat> routers,
+        @Nullable Object possiblePulls,
+        @Nullable Object routers,
         List<Long> lostFills,
-        @Nullable DoubtedCancel doubtedCancel) {
+        @Nullable DoubtedCancel doubtedCancel,
+        OutageState outages) {
     public static final HistoryState NONE = new HistoryState(
             0,
             0,
@@ -60,16 +61,18 @@ public record HistoryState(
             false,
             List.of(),
             0,
+            null,
+            null,
             List.of(),
-            List.of(),
-            List.of(),
-            null);
+            null,
+            OutageState.NONE);
 
     public HistoryState {
         lostFills = Objects.requireNonNullElse(lostFills, List.of());
         forgotten = Objects.requireNonNullElse(forgotten, List.of());
-        possiblePulls = Objects.requireNonNullElse(possiblePulls, List.of());
-        routers = Objects.requireNonNullElse(routers, List.of());
+        possiblePulls = null;
+        routers = null;
+        outages = Objects.requireNonNullElse(outages, OutageState.NONE);
     }
 
     /** The log accounts for every child that reached the venue by this time on its clock, after so many lists. */

@@ -60,6 +60,7 @@ public final class HealthCheck {
                 alerts,
                 leader.ahead().history().loss(),
                 leader.ahead().history().restart().awaited(),
+                leader.ahead().history().outages().held(),
                 leader.unknownSymbols().limit(LISTED_MAX).toList(),
                 leader.crossedListings().limit(LISTED_MAX).toList(),
                 committed.desk().version(),

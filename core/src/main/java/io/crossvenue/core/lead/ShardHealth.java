@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param alerts the last hundred of each kind, newest first
  * @param lostHistory what was lost, what may be missing and how to go on; empty unless that has stopped trading
  * @param uncheckedVenues those that have yet to list their children after a start with no witness
+ * @param awaitsReopen trading waits for an operator after a long outage
  * @param unknownSymbols the first hundred
  * @param crossedListings the first hundred that are not used until an operator corrects or confirms them
  * @param kills the switches that are on at this shard, whether or not shard 0 has saved them
@@ -34,6 +35,7 @@ public record ShardHealth(
         List<Note> alerts,
         String lostHistory,
         List<String> uncheckedVenues,
+        boolean awaitsReopen,
         List<ListingState> unknownSymbols,
         List<ListingState> crossedListings,
         DeskVersion desk,

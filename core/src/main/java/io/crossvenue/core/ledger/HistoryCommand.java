@@ -3,8 +3,7 @@ package io.crossvenue.core.ledger;
 import io.crossvenue.core.history.DoubtedCancel;
 import io.crossvenue.core.history.HistoryIntegrity;
 import io.crossvenue.core.history.LostFills;
-import io.crossvenue.core.history.PossiblePull;
-import io.crossvenue.core.history.RouterSeat;
+import io.crossvenue.core.history.OutageState;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -121,33 +120,44 @@ public sealed interface HistoryCommand extends Command {
         }
     }
 
-    /** The shard has been without a majority, and not every router has said that it made no pull. See {@link PossiblePull}. */
-    record MajorityReturned() implements HistoryCommand {
+    /** The shard had its majority at this time or later. A leader logs it every second, however idle the shard is. */
+    record MajoritySeen(OutageState.Reading at) implements HistoryCommand {
         @Override
         public boolean applyTo(Ledger ledger, long atMicros) {
-            return ledger.orders().openCount() > 0
-                    && ledger.integrity()
-                            .majorityReturned(
-                                    pull -> ledger.orders().open().anyMatch(order -> pull.holds(order, ledger.desk())),
-                                    atMicros);
+            return ledger.integrity().majoritySeen(at);
         }
     }
 
-    /** A child that the venue acknowledged at this time was live after the last outage. */
-    record ChildOutlasted(String venue, long acknowledgedAtMicros) implements HistoryCommand {
+    /** Trading waits for {@link ReopenAfterOutage}. The version rises, so that every earlier cursor lies before the gap. */
+    record LongOutage(String evidence, OutageState.@Nullable Dispute dispute) implements HistoryCommand {
         @Override
         public boolean applyTo(Ledger ledger, long atMicros) {
-            return ledger.integrity().childOutlasted(venue, acknowledgedAtMicros);
+            ledger.skipTo(ledger.version() + 1);
+            return ledger.integrity().longOutage(evidence, dispute, ledger.version(), atMicros);
         }
     }
 
-    /** Every router has said that it made no pull. */
-    record NoRouterPulled(List<RouterSeat> routers) implements HistoryCommand {
+    /** Trading goes on after a {@link LongOutage}. */
+    record ReopenAfterOutage(String by, String why) implements HistoryCommand {
         @Override
         public boolean applyTo(Ledger ledger, long atMicros) {
-            return ledger.integrity().noRouterPulled(routers);
+            return ledger.integrity().reopenAfterOutage(by, why, atMicros);
         }
     }
+
+    /** Only in logs of release 0.6.0. These told a leader which orders to hold back, and changed no order themselves. */
+    sealed interface PullSign extends HistoryCommand {
+        @Override
+        default boolean applyTo(Ledger ledger, long atMicros) {
+            return false;
+        }
+    }
+
+    record MajorityReturned() implements PullSign {}
+
+    record ChildOutlasted(String venue, long acknowledgedAtMicros) implements PullSign {}
+
+    record NoRouterPulled(Object routers) implements PullSign {}
 
     /** A venue has children of these orders that the log lacks, so their submits must not be taken again. */
     record NameForgotten(List<String> orderIds) implements HistoryCommand {

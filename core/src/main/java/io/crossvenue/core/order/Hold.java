@@ -29,8 +29,8 @@ public enum Hold {
     EXPIRING,
     /** It is withdrawn while the routers' clocks disagree on whether it has expired. */
     CLOCKS_DISAGREE,
-    /** It is from before a loss of the majority, and a router that is still away may have pulled the desk's children. */
-    POSSIBLE_PULL,
+    /** Its shard waits for an operator after a long outage. Release 0.6.0 stored this code for an order that may have been pulled. */
+    AWAITS_REOPEN,
     /** Its lease has not lapsed, but only an outage may have kept it from that. */
     AWAITS_RENEWAL;
 

@@ -9,7 +9,6 @@ import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.desk.Revision;
-import io.crossvenue.core.history.RouterSeat;
 import io.crossvenue.core.ledger.DeskCommand;
 import io.crossvenue.core.ledger.HistoryCommand;
 import io.crossvenue.core.ledger.OrderEdit;
@@ -226,48 +225,19 @@ class CancelLogTest {
     }
 
     @Test
-    void aRecalledChildThatAPullMayHaveCancelledWaitsForASignFromItsOwnVenue() {
+    void afterALongOutageARecalledChildIsNotReplacedUntilAnOperatorReopens() {
         long order = shard.restOnA();
         shard.amend(order, new Amendment("r1", 0, 5_000));
         shard.waitMillis(1_000);
-        shard.leader.propose(new HistoryCommand.MajorityReturned());
-        shard.leader.propose(new HistoryCommand.ChildOutlasted("B", 1));
+        shard.leader.propose(new HistoryCommand.LongOutage("it was away", null));
 
         shard.a.answers(CANCELLED, 0);
         shard.waitMillis(2_000);
         assertThat(shard.order(order).children()).hasSize(1);
 
-        shard.leader.propose(new HistoryCommand.ChildOutlasted("A", 1));
+        shard.leader.propose(new HistoryCommand.ReopenAfterOutage("ops", "has reopened"));
         shard.waitMillis(100);
         assertThat(shard.order(order).children()).hasSize(2);
-    }
-
-    @Test
-    void onlyTheFoldersFromBeforeAnOutageCanSayThatNoPullWasMade() {
-        shard.leader.propose(new HistoryCommand.NoRouterPulled(List.of(new RouterSeat(0, 0), new RouterSeat(1, 0))));
-        long order = shard.restOnA();
-        shard.leader.propose(new HistoryCommand.MajorityReturned());
-        List<RouterSeat> retired = List.of(new RouterSeat(0, 0));
-        List<RouterSeat> replaced = List.of(new RouterSeat(0, 0), new RouterSeat(1, 7));
-        List<RouterSeat> grown = List.of(new RouterSeat(0, 0), new RouterSeat(1, 0), new RouterSeat(2, 9));
-
-        for (List<RouterSeat> heard : List.of(retired, replaced, grown)) {
-            shard.leader.propose(new HistoryCommand.NoRouterPulled(heard));
-            shard.waitMillis(100);
-            assertThat(shard.ledger.history().mayHaveBeenPulled(shard.order(order)))
-                    .isEqualTo(!heard.equals(grown));
-        }
-    }
-
-    @Test
-    void aLiveChildOnAVenueThatAPullMayHaveMissedFreesOnlyThatVenuesOrders() {
-        long order = shard.restOnA();
-        shard.waitMillis(1_000);
-        shard.leader.propose(new HistoryCommand.MajorityReturned());
-        shard.leader.propose(new HistoryCommand.ChildOutlasted("B", 1));
-        shard.waitMillis(100);
-
-        assertThat(shard.ledger.history().mayHaveBeenPulled(shard.order(order))).isTrue();
     }
 
     @Test

@@ -111,9 +111,11 @@ public final class LocalCluster implements AutoCloseable {
         return load;
     }
 
-    /** Waits until every running router is caught up and serving, and every shard is in contact with every venue. */
+    /** Waits until every running router is caught up and serving, and every shard is in contact with every venue. It gives the word that a long outage needs. */
     public void awaitReady() {
-        if (poll(START_WITHIN, () -> Optional.of(statuses()).filter(this::allReady))
+        if (poll(
+                        START_WITHIN,
+                        () -> Optional.of(statuses()).map(this::reopenIfAsked).filter(this::allReady))
                 .isEmpty()) {
             throw gaveUpOn("the routers to be ready");
         }
@@ -212,6 +214,19 @@ public final class LocalCluster implements AutoCloseable {
                 .stream()
                 .flatMap(status -> status.join().stream())
                 .toList();
+    }
+
+    /** Plays the operator who runs {@code admin reopen}, if one of these statuses asks for that. Returns them. */
+    List<JsonNode> reopenIfAsked(List<JsonNode> statuses) {
+        statuses.stream()
+                .filter(status -> status.path("awaitsReopen").asBoolean())
+                .findFirst()
+                .ifPresent(status -> calls.start(
+                                "POST", url(status.path("id").asInt()) + "/v1/admin/reopen", operatorKey(), null)
+                        .orTimeout(STATUS_WITHIN_MS, TimeUnit.MILLISECONDS)
+                        .exceptionally(askedAgainNextTime -> null)
+                        .join());
+        return statuses;
     }
 
     String url(int router) {

@@ -3,6 +3,7 @@ package io.crossvenue.lab.cluster;
 import io.crossvenue.lab.audit.Audit;
 import io.crossvenue.lab.audit.Report;
 import io.crossvenue.lab.scenario.Scenario;
+import io.crossvenue.lab.scenario.ScenarioEvent;
 import io.crossvenue.lab.scenario.Timetable;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.platform.real.RealHost;
@@ -104,12 +105,17 @@ public final class ScenarioRun {
 
     private void watch(CompletableFuture<Void> traded, CompletableFuture<Void> played) {
         CompletableFuture<Boolean> both = traded.thenCombine(played, (first, second) -> true);
+        boolean faultsRouters =
+                cluster.scenario().events().stream().anyMatch(ScenarioEvent.AtRouters.class::isInstance);
         for (int checks = 1;
                 !JsonCalls.await(both.copy().completeOnTimeout(false, CHECK_EVERY_MS, TimeUnit.MILLISECONDS));
                 checks++) {
             cluster.checkNoneCrashed();
             if (traded.isCompletedExceptionally() || played.isCompletedExceptionally()) {
                 JsonCalls.await(traded.isCompletedExceptionally() ? traded : played);
+            }
+            if (faultsRouters) {
+                cluster.reopenIfAsked(cluster.statuses());
             }
             if (checks % CHECKS_PER_MEMORY_SAMPLE == 0) {
                 usage.sampleMemory();

@@ -41,6 +41,7 @@ public final class Coverage {
             ShortRetention.Happening.class,
             ScarceSessions.Happening.class,
             RescueKill.Happening.class,
+            LongOutage.Happening.class,
             TraderHabits.Whim.class,
             Storage.PowerCut.class);
 

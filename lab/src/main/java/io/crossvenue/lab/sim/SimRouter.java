@@ -95,6 +95,11 @@ final class SimRouter {
         return now != null && now.front.reopening();
     }
 
+    boolean awaitsReopen() {
+        Incarnation now = running();
+        return now != null && awake() && now.front.awaitsReopen();
+    }
+
     /** Without one, it has never been admitted, or has lost its disk. */
     boolean hasIdentity() {
         return machine.disk().files().contains(DATA.resolve("identity"));

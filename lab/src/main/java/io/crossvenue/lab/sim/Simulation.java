@@ -50,6 +50,7 @@ public final class Simulation {
     private final RareFaults rareFaults;
     private final Restore restore;
     private final Loop desk;
+    private final Reopener reopener;
     private final MoneyEvents money;
     private final FaultRecord faults;
     private BooleanSupplier operatorIsDone = () -> true;
@@ -69,6 +70,7 @@ public final class Simulation {
                 story::add);
         rareFaults = new RareFaults(world, cluster, setup, story::add);
         restore = new Restore(world, desk, cluster, checker);
+        reopener = new Reopener(world, desk, cluster, story::add);
         money = new MoneyEvents(world, desk, cluster, setup.scenario());
         faults = new FaultRecord(world, cluster, setup.conditions());
     }
@@ -136,15 +138,20 @@ public final class Simulation {
             new ShortRetention(world, desk, cluster, setup.scenario(), retentionMillis, found).trade();
             quiesceAndInspect();
         } else if (quiesced && restore.hasBackups()) {
+            reopener.backupsRestored();
             restore.perhapsRestore(found);
         } else if (quiesced && setup.varied()) {
             AfterTrading after = new AfterTrading(world, desk, cluster, setup.scenario(), story::add);
             if (!after.eventually(operatorIsDone)) {
                 found.add("not-recovered", "the operator could not turn a kill switch off");
-            } else if (!new ScarceSessions(after).perhapsStrike(found)) {
-                new RescueKill(after).perhapsStrike(found);
+            } else {
+                new LongOutage(after, reopener).perhapsStrike(found);
+                if (!new ScarceSessions(after).perhapsStrike(found)) {
+                    new RescueKill(after).perhapsStrike(found);
+                }
             }
         }
+        reopener.judge(found);
         Report report = Audit.of(folder, Audit.Options.STRICT, found);
         return new SimResult(report, story, world.countsByEvent(), world.fingerprint());
     }
@@ -179,6 +186,7 @@ public final class Simulation {
                 return;
             }
         }
+        reopener.watch();
         long startMicros = world.wallMicros();
         scenario.venueNames().forEach(venue -> cluster.play(venue, new VenueEvent.Start(startMicros)));
         new Timetable(scenario, desk, startMicros, cluster).start();

@@ -352,6 +352,9 @@ class LeaseTest {
         routers.runFor(outageMillis);
         routers.nodes.forEach(Routers.Node::start);
         routers.awaitReady();
+        if (outageMillis >= 30_000) {
+            routers.reopen();
+        }
 
         routers.runFor(2_500);
         assertThat(routers.order("quote").hold()).isEqualTo(goesOn ? null : Hold.AWAITS_RENEWAL);

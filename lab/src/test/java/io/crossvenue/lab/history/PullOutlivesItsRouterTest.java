@@ -1,7 +1,6 @@
 package io.crossvenue.lab.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Kill;
@@ -10,12 +9,13 @@ import io.crossvenue.core.order.Hold;
 import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.replication.placement.PlacementPlanner;
+import io.crossvenue.router.venues.PullReport;
 import io.crossvenue.venue.config.Fault;
 import io.crossvenue.venue.config.Faults;
 import io.crossvenue.venue.config.VenueEvent;
 import io.crossvenue.virtual.Storage;
-import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,11 +23,8 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
-/** Only the router that pulls knows of it. The others come back while that one is down. */
+/** Only the router that pulls knows of it. It dies once it has called the desk stopped, and the others come back. */
 class PullOutlivesItsRouterTest {
     private Routers routers = Routers.trading(1);
     private Routers.Node third = routers.follower();
@@ -54,7 +51,7 @@ class PullOutlivesItsRouterTest {
 
     @ParameterizedTest
     @MethodSource("everyStateAndLoss")
-    void anOrderTradesNoMoreAndTheDeskStopsWhenThatRouterReturns(State state, Loss loss) {
+    void anOrderTradesNoMoreEvenOnceThatRouterReturns(State state, Loss loss) {
         place(state);
         long children = routers.childrenAtVenue();
 
@@ -64,77 +61,37 @@ class PullOutlivesItsRouterTest {
         third.start();
         routers.runFor(5_000);
         assertThat(routers.childrenAtVenue()).isEqualTo(children);
-        assertThat(routers.order("o").status()).isEqualTo(Status.CANCELLED);
-        assertThat(routers.ask(front -> front.health(0)).kills()).containsExactly(Kill.DESK);
+        assertTakesNoOrder();
+
+        routers.ask(front -> front.change("ops", new DeskChange.SetKill(Kill.DESK, true)));
+        routers.await(() -> routers.order("o").status() == Status.CANCELLED);
+    }
+
+    @ParameterizedTest
+    @MethodSource("everyStateAndLoss")
+    void afterAShortOutageAnOrderGoesOnWithoutAnOperator(State state, Loss loss) {
+        place(state);
+        outage(loss, false);
+
+        assertThat(routers.order("o").terms().limit()).isEqualTo(state == State.RECALLED ? 3_000 : 4_000);
+        assertThat(routers.liveAtVenue()).isEqualTo(1);
     }
 
     @ParameterizedTest
     @EnumSource(Loss.class)
-    void withNoPullALiveChildLetsTheOrderGoOnWithoutAnOperator(Loss loss) {
-        place(State.RECALLED);
+    void noNewOrderTradesAfterAPull(Loss loss) {
+        outage(loss, true);
 
-        outage(loss, false);
-
-        assertThat(routers.order("o").terms().limit()).isEqualTo(3_000);
-        assertThat(routers.liveAtVenue()).isEqualTo(1);
-    }
-
-    @Test
-    void soDoesAnotherOrdersChild() {
-        routers.rest("other");
-        place(State.NO_CHILD);
-
-        outage(Loss.CRASH, false);
-
-        assertThat(routers.liveAtVenue()).isEqualTo(2);
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void withNoSuchSignItWaitsForThatRouterOrAnOperatorWhileNewOrdersTrade(boolean routerReturns) {
-        place(State.NO_CHILD);
-        outage(Loss.CRASH, false);
-        routers.leader().router.handOver();
-        routers.runFor(3_000);
-        assertThat(routers.order("o").hold()).isEqualTo(Hold.POSSIBLE_PULL);
-        assertThat(routers.ask(front -> front.health(0)).alerts())
-                .anyMatch(alert -> alert.text().contains("admin unkill desk"));
-        assertThat(routers.trade("new", 10).filled()).isEqualTo(10_00);
-
-        if (routerReturns) {
-            third.start();
-        } else {
-            routers.ask(front -> front.change("ops", new DeskChange.SetKill(Kill.DESK, false)));
-        }
-
-        routers.await(() -> routers.liveAtVenue() == 1);
-    }
-
-    @Test
-    void aChildFromBetweenTwoOutagesRulesOutOnlyTheSecondPull() {
-        place(State.NO_CHILD);
-        outage(Loss.CRASH, false);
-        routers.rest("between");
-        Routers.Node second = routers.follower();
-        second.host.kill();
-        routers.runFor(5_000);
-        second.start();
-        routers.runFor(5_000);
-
-        routers.ask(front ->
-                front.amend(Routers.ANN, new OrderRef.ByKey(Routers.key("between")), new Amendment("r1", 0, 6_000)));
-        routers.runFor(1_000);
-
-        assertThat(routers.order("between").filled()).isEqualTo(100_00);
-        assertThat(routers.order("o").hold()).isEqualTo(Hold.POSSIBLE_PULL);
+        assertTakesNoOrder();
+        routers.reopen();
+        assertThat(routers.trade("after", 10).filled()).isEqualTo(10_00);
     }
 
     @ParameterizedTest
     @EnumSource(names = {"RECALLED", "NO_CHILD"})
-    void aPullOutlivesItsRoutersMachine(State state) {
+    void aPullOutlivesItsRoutersMachineAndARestartOfAll(State state) {
         place(state);
         outage(Loss.CRASH, true);
-        assertThat(routers.liveAtVenue()).isZero();
 
         third.machine.powerOff();
         third.machine.disk().erase();
@@ -144,26 +101,10 @@ class PullOutlivesItsRouterTest {
         routers.nodes.forEach(Routers.Node::start);
         routers.runFor(10_000);
 
-        assertThat(routers.liveAtVenue()).isZero();
-        assertThat(routers.order("o").hold()).isEqualTo(Hold.POSSIBLE_PULL);
+        assertStaysStopped();
     }
 
     @Test
-    void aPullOutlivesItsRoutersDisk() {
-        place(State.RECALLED);
-        outage(Loss.CRASH, true);
-        assertThat(routers.liveAtVenue()).isZero();
-
-        third.machine.disk().erase();
-        third.start();
-        routers.runFor(10_000);
-
-        assertThat(routers.liveAtVenue()).isZero();
-        assertThat(routers.ask(front -> front.health(0)).kills()).containsExactly(Kill.DESK);
-    }
-
-    @Test
-    @ExpectedToFail(value = "journal/possible-pulls.md", withExceptions = MultipleFailuresError.class)
     void aPullOutlivesARebootOntoAnOldDisk() {
         place(State.RECALLED);
         Storage.Image old = third.machine.disk().copy();
@@ -174,115 +115,51 @@ class PullOutlivesItsRouterTest {
         third.start();
         routers.runFor(10_000);
 
-        assertSoftly(promise -> promise.assertThat(routers.liveAtVenue()).isZero());
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void withALastingWitnessItDoesAndIsTakenOnlyOnce(boolean ownDiskAndRequestDeleted) {
-        third.file.lastingWitnessDir = Storage.SECOND_DEVICE;
-        third.host.kill();
-        third.start();
-        routers.awaitReady();
-        place(State.RECALLED);
-        Storage.Image old = third.machine.disk().copy();
-        outage(Loss.CRASH, true);
-
-        third.machine.powerOff();
-        if (ownDiskAndRequestDeleted) {
-            third.machine.start().disk().delete(Path.of("/data/pull/kill-request"));
-        } else {
-            third.machine.disk().restore(old);
-        }
-        third.start();
-        routers.runFor(10_000);
-
-        assertThat(routers.liveAtVenue()).isEqualTo(ownDiskAndRequestDeleted ? 1 : 0);
-        routers.ask(front -> front.change("ops", new DeskChange.SetKill(Kill.DESK, false)));
-        third.machine.powerOff();
-        third.start();
-        routers.runFor(10_000);
-        assertThat(routers.ask(front -> front.health(0)).kills()).isEmpty();
-    }
-
-    @Test
-    @ExpectedToFail(value = "journal/possible-pulls.md", withExceptions = MultipleFailuresError.class)
-    void noNewOrderTradesAfterAPull() {
-        outage(Loss.CRASH, true);
-
-        routers.await(routers.send(front -> front.submit(Routers.key("new"), Routers.RESTING))::isDone);
-        routers.runFor(1_000);
-
-        assertSoftly(promise -> promise.assertThat(routers.liveAtVenue()).isZero());
-    }
-
-    @Test
-    void aPullOutlivesAReboot() {
-        pullAndReboot(false);
-
-        assertThat(routers.liveAtVenue()).isZero();
+        assertStaysStopped();
     }
 
     @Test
     void aPullFromAFullDiskOutlivesAReboot() {
-        pullAndReboot(true);
-
-        assertThat(routers.liveAtVenue()).isZero();
-        assertThat(routers.ask(front -> front.health(0)).kills()).containsExactly(Kill.DESK);
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aRequestFromAFullDiskCanBeDeletedButAnOldDiskDoesNotPassForThat(boolean deleted) {
-        Storage.Image old = third.machine.disk().copy();
+        place(State.RECALLED);
         third.machine.disk().setFull(true);
         outage(Loss.CRASH, true);
 
-        third.machine.disk().setFull(false);
-        if (deleted) {
-            third.machine.start().disk().delete(Path.of("/data/pull/kill-request"));
-        } else {
-            third.machine.disk().restore(old);
-        }
-        third.start();
-        routers.runFor(10_000);
-
-        assertThat(routers.ask(front -> front.health(0)).kills().isEmpty()).isEqualTo(deleted);
-    }
-
-    @Test
-    void aBackupFromAfterARequestWasDeletedHidesNoLaterPull() {
-        routers.partition(third);
-        routers.result(third.router.pull("ops"));
-        third.host.kill();
-        third.machine.start().disk().delete(Path.of("/data/pull/kill-request"));
-        Storage.Image backup = third.machine.disk().copy();
-        routers.world.healAll();
-        third.start();
-        routers.runFor(5_000);
-        assertThat(routers.ask(front -> front.health(0)).kills()).isEmpty();
-        place(State.RECALLED);
-        outage(Loss.CRASH, true);
-
-        third.machine.disk().restore(backup);
-        third.start();
-        routers.runFor(10_000);
-
-        assertThat(routers.liveAtVenue()).isZero();
-    }
-
-    @Test
-    void aDiskThatWasReplacedBeforeTheOutageCanSayThatNoPullWasMade() {
         third.machine.powerOff();
-        third.machine.disk().erase();
+        third.machine.disk().setFull(false);
         third.start();
-        routers.awaitReady();
-        place(State.NO_CHILD);
-        outage(Loss.CRASH, false);
+        routers.runFor(10_000);
 
-        third.start();
+        assertStaysStopped();
+    }
 
-        routers.await(() -> routers.liveAtVenue() == 1);
+    @Test
+    void aPullDoesNotCallTheDeskStoppedWhileReturningRoutersWouldTrade() {
+        List<Routers.Node> others = routers.others(third);
+        others.forEach(node -> node.host.kill());
+        routers.result(third.router.pull("ops"));
+        routers.runFor(20_000);
+        assertThat(routers.result(third.router.pullReport()).done()).isTrue();
+        assertThat(stop()).isEqualTo(PullReport.Stop.NOT_YET);
+
+        others.forEach(Routers.Node::start);
+        routers.await(() -> stop() == PullReport.Stop.KILL_SWITCH);
+        third.host.kill();
+
+        routers.await(() -> routers.ask(front -> CompletableFuture.completedFuture(front.ready())));
+        assertThat(routers.ask(front -> front.health(0)).kills()).containsExactly(Kill.DESK);
+    }
+
+    @Test
+    void norBecauseItsOwnProcessWasPaused() {
+        routers.partition(third);
+        routers.runFor(1_000);
+        routers.result(third.router.pull("ops"));
+        third.host.pause();
+        routers.runFor(40_000);
+        third.host.resume();
+        routers.runFor(1_000);
+
+        assertThat(stop()).isEqualTo(PullReport.Stop.NOT_YET);
     }
 
     @Test
@@ -340,7 +217,6 @@ class PullOutlivesItsRouterTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/possible-pulls.md", withExceptions = MultipleFailuresError.class)
     void ordersGoOnAfterAFullRestartInWhichARouterHasANewPeerAddress() {
         place(State.NO_CHILD);
         routers.nodes.forEach(node -> node.host.kill());
@@ -350,7 +226,7 @@ class PullOutlivesItsRouterTest {
         routers.awaitReady();
         routers.runFor(10_000);
 
-        assertSoftly(promise -> promise.assertThat(routers.order("o").hold()).isNotEqualTo(Hold.POSSIBLE_PULL));
+        assertThat(routers.liveAtVenue()).isEqualTo(1);
     }
 
     @Test
@@ -364,10 +240,7 @@ class PullOutlivesItsRouterTest {
         routers.await(() -> !routers.nodes.get(0).router.placement().inUse().contains(third.id));
         routers.runFor(10_000);
 
-        assertThat(routers.liveAtVenue()).isZero();
-        assertThat(routers.order("o").hold()).isEqualTo(Hold.POSSIBLE_PULL);
-        third.start();
-        routers.await(() -> routers.ask(front -> front.health(0)).kills().contains(Kill.DESK));
+        assertStaysStopped();
     }
 
     @Test
@@ -381,36 +254,45 @@ class PullOutlivesItsRouterTest {
 
         outage(Loss.CRASH, true);
 
-        assertThat(routers.order("o").hold()).isEqualTo(Hold.POSSIBLE_PULL);
+        assertStaysStopped();
     }
 
     @Test
     void soDoesOneFromALeaderWhoseFollowersDisksHaveStalled() {
         third = routers.leader();
         place(State.NO_CHILD);
-        routers.others(third).forEach(node -> node.machine.disk().setSyncDelay(Routers.exactly(12_000)));
+        routers.others(third).forEach(node -> node.machine.disk().setSyncDelay(Routers.exactly(50_000)));
         routers.runFor(9_000);
         routers.others(third).forEach(node -> node.machine.disk().setSyncDelay(null));
-        routers.result(third.router.pull("ops"));
-        routers.await(() -> routers.result(third.router.pullReport()).done());
-
+        pull();
         third.host.kill();
-        routers.runFor(20_000);
+        routers.runFor(30_000);
 
+        assertStaysStopped();
+    }
+
+    private void assertStaysStopped() {
+        assertThat(routers.order("o").hold()).isEqualTo(Hold.AWAITS_REOPEN);
+        assertTakesNoOrder();
+    }
+
+    private void assertTakesNoOrder() {
+        var submit = routers.send(front -> front.submit(Routers.key("new"), Routers.RESTING));
+        assertThat(routers.refused(submit).detail()).contains("crossvenue admin reopen");
+        routers.runFor(1_000);
         assertThat(routers.liveAtVenue()).isZero();
     }
 
-    private void pullAndReboot(boolean diskFull) {
-        place(State.RECALLED);
-        third.machine.disk().setFull(diskFull);
-        outage(Loss.CRASH, true);
+    private void pull() {
+        routers.result(third.router.pull("ops"));
+        routers.await(() -> routers.result(third.router.pullReport()).done());
         assertThat(routers.liveAtVenue()).isZero();
-        assertThat(routers.order("o").hold()).isEqualTo(Hold.POSSIBLE_PULL);
+        routers.runFor(15_000);
+        routers.await(() -> stop() == PullReport.Stop.LONG_OUTAGE);
+    }
 
-        third.machine.powerOff();
-        third.machine.disk().setFull(false);
-        third.start();
-        routers.runFor(10_000);
+    private PullReport.Stop stop() {
+        return routers.result(third.router.pullReport()).stop();
     }
 
     private void place(State state) {
@@ -432,7 +314,7 @@ class PullOutlivesItsRouterTest {
         routers.runFor(200);
     }
 
-    /** The other two routers are away for five seconds or more, and the third dies before they return. */
+    /** The other two routers are away for five seconds, or until a pull has called the desk stopped, and the third dies before they return. */
     private void outage(Loss loss, boolean pulls) {
         List<Routers.Node> others = routers.others(third);
         others.forEach(
@@ -443,9 +325,7 @@ class PullOutlivesItsRouterTest {
                 });
         routers.runFor(5_000);
         if (pulls) {
-            routers.result(third.router.pull("ops"));
-            routers.await(() -> routers.result(third.router.pullReport()).done());
-            assertThat(routers.liveAtVenue()).isZero();
+            pull();
         }
         third.host.kill();
         others.forEach(

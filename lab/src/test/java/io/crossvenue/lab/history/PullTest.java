@@ -45,21 +45,17 @@ class PullTest {
     }
 
     @Test
-    void theKillRequestSurvivesAPowerCutAndIsMadeOnce() {
+    void theKillIsMadeOnce() {
         Routers.Node survivor = loseTheMajority();
         assertThat(pull(survivor)).containsExactly(new PullReport.Session(0, "alder", true, 0, 0, ""));
-        survivor.machine.powerOff();
-        routers.nodes.forEach(Routers.Node::start);
+
+        routers.others(survivor).forEach(Routers.Node::start);
         routers.awaitReady();
         routers.await(() -> kills().contains(Kill.DESK));
         routers.runFor(500);
-
         routers.ask(front -> front.change("ops", new DeskChange.SetKill(Kill.DESK, false)));
-        survivor.machine.powerOff();
-        survivor.start();
-        routers.awaitReady();
-        routers.runFor(5_000);
 
+        routers.runFor(5_000);
         assertThat(routers.trade("after", 100).filled()).isEqualTo(100_00);
     }
 
@@ -68,12 +64,16 @@ class PullTest {
         routers.rest("resting");
         Routers.Node survivor = loseTheMajority();
         pull(survivor);
-        survivor.host.kill();
+        routers.partition(survivor);
         routers.others(survivor).forEach(Routers.Node::start);
-        routers.await(() -> kills().contains(Kill.DESK));
-        assertThat(routers.ask(front -> front.health(0)).lostHistory()).contains("admin pull");
+        Routers.Node leader = routers.leader();
+        routers.await(() -> routers.result(leader.send(
+                        front -> CompletableFuture.completedFuture(front.desk().kills())))
+                .contains(Kill.DESK));
+        assertThat(routers.result(leader.send(front -> front.health(0))).lostHistory())
+                .contains("admin pull");
 
-        survivor.start();
+        routers.world.healAll();
         routers.awaitReady();
         routers.runFor(15_000);
 

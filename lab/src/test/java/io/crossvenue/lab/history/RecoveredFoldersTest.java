@@ -63,6 +63,13 @@ class RecoveredFoldersTest {
 
                 assertThat(shown(routers)).as(zip.toString()).isEqualTo(Files.readString(from.getPath(SHOWN)));
                 checkDefaults(routers.ask(Front::confirmDesk));
+
+                routers.runFor(2_000);
+                assertThat(routers.childrenAtVenue())
+                        .as("children of the order that may have been pulled")
+                        .isZero();
+                routers.reopen();
+                routers.await(() -> routers.liveAtVenue() == 1);
             }
         }
     }
@@ -110,7 +117,7 @@ class RecoveredFoldersTest {
         loseRevisions(routers);
 
         routers.rest("outlasted");
-        loseMajority(routers);
+        loseMajority(routers, 5_000);
         routers.cancel("outlasted");
         routers.nodes.get(2).start();
         routers.awaitReady();
@@ -118,13 +125,13 @@ class RecoveredFoldersTest {
         routers.play(new VenueEvent.Cut(2.0));
         routers.ask(front -> front.submit(key("held"), Routers.RESTING));
         routers.runFor(200);
-        loseMajority(routers);
+        loseMajority(routers, 31_000);
         for (int n = 0; n < 30; n++) { // Enough entries for a snapshot of each shard to cover the rest.
             change(routers, new DeskChange.AddKey("ann", "filler-" + n));
             change(routers, new DeskChange.RevokeKey("ann", "filler-" + n));
         }
         routers.runFor(1_000);
-        assertThat(routers.order("held").hold()).isEqualTo(Hold.POSSIBLE_PULL);
+        assertThat(routers.order("held").hold()).isEqualTo(Hold.AWAITS_REOPEN);
         pack(routers, zip);
     }
 
@@ -146,10 +153,10 @@ class RecoveredFoldersTest {
     }
 
     /** Router 2 is the last to stop, and stays away. */
-    private static void loseMajority(Routers routers) {
+    private static void loseMajority(Routers routers, int millis) {
         List<Routers.Node> majority = routers.nodes.subList(0, 2);
         majority.forEach(node -> node.host.kill());
-        routers.runFor(5_000);
+        routers.runFor(millis);
         routers.nodes.get(2).host.kill();
         majority.forEach(Routers.Node::start);
         routers.runFor(10_000);

@@ -80,7 +80,7 @@ final class RouterFile {
                                 .mapToObj(router -> new Address("r" + router, 1))
                                 .toList(),
                         shards,
-                        shards == 1 && count == 5 ? 5 : 3),
+                        shards == 1 && count == 5 ? 5 : Math.min(count, 3)),
                 Path.of("/data"),
                 Path.of("/shm"),
                 null,

@@ -33,6 +33,7 @@ import io.crossvenue.replication.node.Replication;
 import io.crossvenue.router.ArchiveOptions;
 import io.crossvenue.router.RouterSettings;
 import io.crossvenue.router.archive.OrderStore;
+import io.crossvenue.router.call.Timing;
 import io.crossvenue.router.front.Cursor;
 import io.crossvenue.router.front.Front;
 import io.crossvenue.router.node.Router;
@@ -340,6 +341,17 @@ final class Routers {
             assertThat(Duration.ofMillis(waited)).as("time waited").isLessThan(PATIENCE);
             runFor(10);
         }
+    }
+
+    /** Gives the operator's word, once the routers ask for it after a long outage. */
+    void reopen() {
+        await(this::awaitsReopen);
+        ask(front -> front.reopen("ops", Timing.NONE));
+        await(() -> !awaitsReopen());
+    }
+
+    boolean awaitsReopen() {
+        return ask(front -> CompletableFuture.completedFuture(front.awaitsReopen()));
     }
 
     Node leader() {

@@ -15,6 +15,7 @@ import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.Stop;
 import io.crossvenue.router.RouterEvent;
 import io.crossvenue.router.front.Front;
+import io.crossvenue.router.shard.leader.LeaderTerm;
 import io.crossvenue.router.shard.replica.Shard;
 import java.lang.reflect.Field;
 import java.util.List;
@@ -81,6 +82,9 @@ class StateCheckTest {
             orders.forEach(order ->
                     ledgerOf(node).apply(new OrderEdit.Annotate(order.number(), node == odd ? "wrong" : "right"), 0));
         }
+        // Otherwise the leader would count versions differently, and evict through one that no finished order has.
+        Ledger ahead = ((LeaderTerm) field(field(shardOf(routers.leader()), "service"), "term")).leader.ahead();
+        orders.forEach(order -> ahead.apply(new OrderEdit.Annotate(order.number(), "right"), 0));
 
         routers.cancel("archived");
         routers.await(() -> routers.count(RouterEvent.STATE_DIFFERED) > 0);

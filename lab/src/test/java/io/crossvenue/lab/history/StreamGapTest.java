@@ -1,7 +1,6 @@
 package io.crossvenue.lab.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Order;
@@ -18,9 +17,8 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 class StreamGapTest {
     private static final long RETENTION_MILLIS = 20_000;
@@ -99,15 +97,31 @@ class StreamGapTest {
 
     /** The order's trader has had it confirmed, while its stream was away. */
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/plain-cursor-and-an-unseen-loss.md",
-            withExceptions = MultipleFailuresError.class)
     void aPlainCursorFromBeforeSuchAnOrderIsToldToo() {
-        Cursor saved = loseInARestore(this::enterWithNoChild);
-        routers.awaitReady();
+        Cursor saved = loseInARestore(() -> {
+            enterWithNoChild();
+            routers.runFor(30_000);
+        });
+        routers.await(routers::awaitsReopen);
+
         Heard heard = catchUp(saved);
 
-        assertSoftly(promise -> promise.assertThat(heard.messages).contains("gap on 0"));
+        assertThat(heard.messages).containsExactly("gap on 0");
+        assertThat(catchUp(heard.live.join()).messages).isEmpty();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aStreamThatStaysOpenThroughALongOutageIsToldOnce(ReadersPast past) {
+        Heard heard = new Heard(past);
+        routers.ask(front -> CompletableFuture.completedFuture(front.stream("ann", Cursor.START, heard)));
+        routers.runFor(1_000);
+
+        routers.stallAll(40_000);
+        routers.reopen();
+        routers.runFor(5_000);
+
+        assertThat(heard.messages).containsExactly("gap on 0");
     }
 
     @Test

@@ -29,7 +29,6 @@ public final class ClusterClock {
     private final WrongClocks wrong = new WrongClocks();
     private final RouterContact contact;
     private Placement placement;
-    private long seat;
     /** The agreed time as other routers have given it, for a process that starts while the clocks disagree. */
     private long toldOffsetMicros = MajorityClock.UNKNOWN;
 
@@ -38,10 +37,10 @@ public final class ClusterClock {
      *
      * @param askedNs by the asker's monotonic clock
      */
-    record Question(long askedNs, boolean pulling, long seat) {}
+    record Question(long askedNs, boolean pulling) {}
 
-    /** A router's wall clock at the moment of sending, and the agreed time if it has one, else 0. For the rest, see {@link RouterContact#withoutAPull}. */
-    record Reading(long askedNs, long wallMicros, long agreedMicros, boolean pulling, long seat) {}
+    /** A router's wall clock at the moment of sending, and the agreed time if it has one, else 0. It also tells whether that router has pulled. */
+    record Reading(long askedNs, long wallMicros, long agreedMicros, boolean pulling) {}
 
     public ClusterClock(Loop loop, Membership membership) {
         this.loop = loop;
@@ -56,9 +55,7 @@ public final class ClusterClock {
     }
 
     /** Call it on the loop, once the cluster's identity is known. */
-    public void link(Peers peers, long ownSeat) {
-        seat = ownSeat;
-        contact.seated(membership.self(), seat);
+    public void link(Peers peers) {
         peers.serve(SERVICE, loop, Reader::new);
         peers.placement().follow(loop, newer -> placement = newer);
         peers.keepLinked(this::heardIn, SERVICE, loop, router -> new Source());
@@ -98,14 +95,14 @@ public final class ClusterClock {
     }
 
     private void ask(Link link) {
-        link.send(Codec.encode(new Question(loop.nowNs(), contact.isPulling(membership.self()), seat)));
+        link.send(Codec.encode(new Question(loop.nowNs(), contact.isPulling(membership.self()))));
     }
 
     private void answer(Link link, Question question) {
         long agreed = cluster.agreedOffsetMicros();
         long agreedMicros = agreed == MajorityClock.UNKNOWN ? 0 : loop.nowNs() / 1_000 + agreed;
         link.send(Codec.encode(new Reading(
-                question.askedNs(), loop.wallMicros(), agreedMicros, contact.isPulling(membership.self()), seat)));
+                question.askedNs(), loop.wallMicros(), agreedMicros, contact.isPulling(membership.self()))));
     }
 
     private void update() {
@@ -155,7 +152,6 @@ public final class ClusterClock {
                 toldOffsetMicros = Math.max(toldOffsetMicros, offsetOf(reading.agreedMicros()));
             }
             contact.pulling(link.router(), reading.pulling());
-            contact.seated(link.router(), reading.seat());
             contact.answered(link.router(), reading.askedNs());
             boolean first = !others.containsKey(link.router());
             others.computeIfAbsent(link.router(), router -> new PeerClock())
@@ -186,7 +182,6 @@ public final class ClusterClock {
         protected void received(Link link, Question question) {
             if (isSpare(link)) {
                 contact.pulling(link.router(), question.pulling());
-                contact.seated(link.router(), question.seat());
             }
             answer(link, question);
         }

@@ -1,11 +1,9 @@
 package io.crossvenue.router.clock;
 
-import io.crossvenue.core.history.RouterSeat;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -18,11 +16,10 @@ public final class RouterContact {
     /** By router, when the last question that it answered was asked. */
     private final Map<Integer, Long> askedNs = new HashMap<>();
 
-    private final Map<Integer, RouterSeat> seats = new TreeMap<>();
     private final Set<Integer> pulling = ConcurrentHashMap.newKeySet();
     private volatile @Nullable Span unbroken;
 
-    private record Span(long sinceNs, long untilNs, List<RouterSeat> routers) {}
+    private record Span(long sinceNs, long untilNs) {}
 
     RouterContact(LongSupplier nowNs) {
         this.nowNs = nowNs;
@@ -33,17 +30,6 @@ public final class RouterContact {
         Span span = unbroken;
         long now = nowNs.getAsLong();
         return span == null || now - span.untilNs >= 0 ? 0 : now - span.sinceNs;
-    }
-
-    /** Every router, if all are in touch and none has a pull for which the kill switch has yet to go on. Otherwise none. */
-    public List<RouterSeat> withoutAPull() {
-        Span span = unbroken;
-        return span != null && unbrokenForNs() > 0 && pulling.isEmpty() ? span.routers : List.of();
-    }
-
-    /** The router may be this one. */
-    void seated(int router, long seat) {
-        seats.put(router, new RouterSeat(router, seat));
     }
 
     /** The router may be this one. */
@@ -75,9 +61,6 @@ public final class RouterContact {
 
     /** For a router whose absence is no break. */
     void forget(int router) {
-        seats.remove(router);
-        Span span = unbroken;
-        unbroken = span == null ? null : new Span(span.sinceNs, span.untilNs, List.copyOf(seats.values()));
         pulling.remove(router);
     }
 
@@ -87,6 +70,6 @@ public final class RouterContact {
                 .mapToLong(router -> now - askedNs.getOrDefault(router, now - SILENCE_NS))
                 .max()
                 .orElse(0);
-        unbroken = new Span(now - unbrokenForNs(), now - silenceNs + SILENCE_NS, List.copyOf(seats.values()));
+        unbroken = new Span(now - unbrokenForNs(), now - silenceNs + SILENCE_NS);
     }
 }

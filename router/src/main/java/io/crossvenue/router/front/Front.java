@@ -276,6 +276,9 @@ public interface Front {
         return waive(by, venue, IntactStarts.NONE, timing);
     }
 
+    /** Lets every shard trade after a long outage. It changes nothing where none waits. */
+    CompletableFuture<?> reopen(String by, Timing timing);
+
     CompletableFuture<ShardHealth> health(int shard);
 
     /** Every replica of every shard. One that this front has no link to is left out. */
@@ -305,6 +308,9 @@ public interface Front {
 
     /** Whether a leader keeps new orders back while it checks, after a start, that no history was lost. */
     boolean reopening();
+
+    /** Whether a shard waits for {@link #reopen}. */
+    boolean awaitsReopen();
 
     /** Whether new orders have lately been refused here for a flood. */
     boolean flooded();

@@ -3,7 +3,6 @@ package io.crossvenue.router.node;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.platform.Loop;
-import io.crossvenue.replication.log.WitnessNote;
 import io.crossvenue.router.LoopTime;
 import io.crossvenue.router.RouterSettings;
 import io.crossvenue.router.front.Front;
@@ -13,7 +12,7 @@ import io.crossvenue.router.venues.ReportBacklog;
 import io.crossvenue.router.venues.SessionPull;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Consumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -23,55 +22,44 @@ final class Pull {
     private final RouterContext context;
     private final Loop loop;
     private final Supplier<Front> front;
-    private final KillRequest killRequest;
+    private final KillAfterPull kill;
     private final KnownVenues known;
     private List<SessionPull> sessions = List.of();
     private boolean begun;
-    private String unsaved = "";
 
     /** Call it from outside any loop. Everything else is on the loop, to which the front belongs too. */
-    Pull(RouterContext context, Loop loop, Supplier<Front> front) {
+    Pull(RouterContext context, Loop loop, Supplier<Front> front, BooleanSupplier alone) {
         this.context = context;
         this.loop = loop;
         this.front = front;
         int self = context.settings().membership().self();
-        killRequest = new KillRequest(
-                context.host(),
-                loop,
-                context.settings().dataDir(),
-                front,
-                pending -> context.clock().contact().pulling(self, pending));
+        kill = new KillAfterPull(
+                loop, front, alone, pending -> context.clock().contact().pulling(self, pending));
         known = new KnownVenues(context.host(), context.settings().dataDir());
-    }
-
-    void keepRequestIn(List<WitnessNote> notes) {
-        killRequest.keepIn(notes);
     }
 
     void deskHeard(Desk desk) {
         known.heard(desk);
     }
 
-    /** Saves the kill request, and then logs on to every shard's sessions, unless a pull is under way. */
-    void start(String operator, String cluster, Consumer<PullReport> started) {
-        killRequest.make(operator, why -> unsaved = why, () -> {
-            begun = true;
-            if (report().done()) {
-                sessions = IntStream.range(0, context.settings().membership().shards())
-                        .boxed()
-                        .flatMap(shard ->
-                                context.settings().venues().stream().map(venue -> logOn(cluster, shard, venue)))
-                        .toList();
-            }
-            started.accept(report());
-        });
+    /** Asks for the desk's kill switch, and logs on to every shard's sessions unless a pull is under way. */
+    PullReport start(String operator, String cluster) {
+        kill.start(operator);
+        begun = true;
+        if (report().done()) {
+            sessions = IntStream.range(0, context.settings().membership().shards())
+                    .boxed()
+                    .flatMap(shard -> context.settings().venues().stream().map(venue -> logOn(cluster, shard, venue)))
+                    .toList();
+        }
+        return report();
     }
 
     PullReport report() {
         return new PullReport(
                 Stream.concat(sessions.stream().map(SessionPull::report), begun ? unreachable() : Stream.empty())
                         .toList(),
-                unsaved);
+                kill.stop());
     }
 
     private Stream<PullReport.Session> unreachable() {

@@ -5,9 +5,19 @@ import java.util.List;
 /**
  * How an operator's pull of the desk's children stands.
  *
- * @param unsaved why the request to turn on the kill switch is in memory only; empty if it is on disk
+ * @param stop what keeps the desk from sending more
  */
-public record PullReport(List<Session> sessions, String unsaved) {
+public record PullReport(List<Session> sessions, Stop stop) {
+    /** Whether the desk stays stopped if the router that pulled dies. */
+    public enum Stop {
+        /** Routers that return now would trade until they hear of the kill. */
+        NOT_YET,
+        /** The desk's kill switch is saved. */
+        KILL_SWITCH,
+        /** No leader has been in reach for so long that the shards will wait for an operator. */
+        LONG_OUTAGE
+    }
+
     /**
      * One shard's session at one venue.
      *

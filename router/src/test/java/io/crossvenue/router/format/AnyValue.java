@@ -55,7 +55,7 @@ public final class AnyValue {
             return random.nextDouble();
         } else if (raw == boolean.class) {
             return random.nextBoolean();
-        } else if (raw == String.class) {
+        } else if (raw == String.class || raw == Object.class) {
             return pick(TEXTS);
         } else if (raw == byte[].class) {
             return BigInteger.valueOf(number()).toByteArray();

@@ -467,6 +467,7 @@ class ShardClientTest {
                         new VenueContact(venues, List.of(), List.of(), false),
                         DeskVersion.NONE,
                         reopening,
+                        false,
                         List.of()));
             }
         }

@@ -1,5 +1,6 @@
 package io.crossvenue.api.fix.report;
 
+import io.crossvenue.core.history.OutageState;
 import io.crossvenue.core.order.Hold;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderStep;
@@ -66,7 +67,7 @@ final class Causes {
             case CHILD_CAP -> "it is at its cap on child orders, until an operator resumes it";
             case ON_HALTED_VENUE -> "a child order rests on a venue that has halted trading";
             case AWAITS_RENEWAL -> "its lease must be renewed first";
-            case POSSIBLE_PULL -> "a router that is away may have pulled the desk's child orders";
+            case AWAITS_REOPEN -> OutageState.WAITING;
             case CLOCKS_DISAGREE -> "withdrawn while the routers' clocks disagree on whether its ExpireTime has passed";
             case EXPIRING -> "withdrawn ahead of its ExpireTime, when too many orders expire to cancel at once";
             case CANCEL_AWAITS_HALTED_VENUE -> "its cancel waits for a venue that has halted trading";

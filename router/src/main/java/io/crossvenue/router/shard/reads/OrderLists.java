@@ -133,7 +133,8 @@ final class OrderLists {
         long after = call.afterVersion() > committed.version() ? StreamPosition.FROM_NOW : call.afterVersion();
         long storedAfter = Math.max(call.openedAt(), StreamPosition.storedAfter(after));
         boolean foreign = call.afterVersion() > committed.version() || committed.surelySkipped(storedAfter);
-        boolean mayHaveMissedALoss = call.doubtsStartsAfter() < committed.mayHaveLostThrough();
+        boolean mayHaveMissedALoss = call.doubtsStartsAfter() < committed.mayHaveLostThrough()
+                || storedAfter < committed.history().outages().gapThrough();
         Consumer<Kept> catchUp = kept -> followers.caughtUp(
                 caller,
                 call,
