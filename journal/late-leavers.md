@@ -50,6 +50,8 @@ So an acknowledged entry that any answering disk holds survives a vouch, unless 
 ## Would the tests notice?
 Three guards were removed together: the comparison of generations, and the first two rules of the list. The test for each failed.
 
+Seed 85001225 passes, and so did a hundred fresh ones. None of those lost too many disks at once, so only the scripted tests show these rules at work.
+
 ## Wrong guesses
 - The plan was only to let the vouch take the log. That would have left a single lost disk needing an operator.
 - Rule 2 was first meant for every recovery that may lack entries, without waiting for anyone. Two replicas could then have chosen differently, with no operator involved.

@@ -26,6 +26,18 @@ The lead does not come back, for three reasons. A replica stands only when its l
 In `SlowLeaderDiskTest`, with three or five replicas and syncs of 0.6 s to a minute, the longest gap between commits is under 400 ms. With a hung disk it was over 3 s.
 There is no election when all disks are slow, when the third router is dead, hung or cut off from both, or when all routers pause together.
 
+In seed 85000925 the rule hands over, and the audit passes. That proves little: the seed's later faults aim at whoever leads, so they now hit the successor, and leave no majority for 3 s.
+A hundred fresh campaign seeds, 97310001 to 97310100, passed.
+
+Real processes ran twice, with syncs of 2.5 s and one link cut. The machine was badly overloaded both times, so the times say little. Both audits were clean, and the load alone caused no election.
+
+| Load average | Median acknowledgement before the fault | The lead | Filled before and during the fault |
+|--:|--:|---|--:|
+| 128 to 150 | 10 s | Stayed for all 20 s | 38% and 15% |
+| 54 to 65 | 2 s | Moved after 1.4 s, counted from the cut, which came 0.3 s before the slow disk | 88% and 92% |
+
+The first run was not traced. Probably no check came back within 100 ms, and the comparison of speeds ignores an overloaded router. So on such a host a slow disk can still keep the lead.
+
 ## What went wrong on the way
 - The new rule at first took the place of the limit of 3 s whenever commits waited. A leader that hung beside followers with syncs of 150 ms would then have led for ever. Both rules now apply.
 - The age of an unfinished sync was first kept by the log's worker. The simulator runs a worker's task to its end at once, so no test could see it. It is now the count of beats that the log already had.
