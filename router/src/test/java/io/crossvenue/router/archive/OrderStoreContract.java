@@ -348,11 +348,11 @@ abstract class OrderStoreContract {
     @Test
     void aStoreInAnotherFormatIsRefused() {
         try (Tables newer = tables(folder.resolve("newer"))) {
-            newer.write(List.of(new Tables.Change(Tables.Table.GENERAL, Rows.FORMAT, new byte[] {5})));
+            newer.write(List.of(new Tables.Change(Tables.Table.GENERAL, Rows.FORMAT, new byte[] {99})));
         }
 
         assertThatThrownBy(() -> new OrderStore(tables(folder.resolve("newer"))))
-                .hasMessageContaining("format 5");
+                .hasMessageContaining("format 99");
     }
 
     /** By trader, from all the pages of holdings. */
