@@ -30,6 +30,8 @@ public final class World {
     @Nullable
     VirtualLoop running;
 
+    TurnListener turns = new TurnListener() {};
+
     /** See {@link io.crossvenue.platform.Host#survivesBugs}. Only a test of containment sets it. */
     public boolean survivesBugs;
 
@@ -43,6 +45,13 @@ public final class World {
     private long eventsMade;
     private long cutChanges;
     private long fingerprint;
+
+    /** Hears when a simulated thread begins to run tasks, and when it stops. Only one runs at a time. */
+    public interface TurnListener {
+        default void began(Machine machine) {}
+
+        default void ended(Machine machine) {}
+    }
 
     public World(long seed) {
         random = new SplittableRandom(seed);
@@ -60,6 +69,10 @@ public final class World {
     /** Replaces the default, which throws out of {@link #runFor}. */
     public void onHalt(Consumer<Halt> listener) {
         onHalt = listener;
+    }
+
+    public void onTurns(TurnListener listener) {
+        turns = listener;
     }
 
     /** Time since the world began. A thread that has blocked during its task is that much ahead. */

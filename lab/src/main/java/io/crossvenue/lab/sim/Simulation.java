@@ -55,10 +55,10 @@ public final class Simulation {
     private final FaultRecord faults;
     private BooleanSupplier operatorIsDone = () -> true;
 
-    private Simulation(Setup setup) {
+    private Simulation(Setup setup, World world) {
         this.setup = setup;
         checker = new InvariantChecker(setup.scenario());
-        world = new World(setup.scenario().seed());
+        this.world = world;
         world.setConditions(setup.conditions());
         world.onHalt(checker::halted);
         desk = world.machine("traders").start().newLoop("traders");
@@ -77,10 +77,15 @@ public final class Simulation {
 
     /** Leaves the records in the folder, in place of any earlier run's. {@code progress} hears each virtual second. */
     public static SimResult run(Setup setup, Path folder, Consumer<String> progress) {
+        return run(setup, new World(setup.scenario().seed()), folder, progress);
+    }
+
+    /** The same in a new world that the caller watches. */
+    static SimResult run(Setup setup, World world, Path folder, Consumer<String> progress) {
         try {
             clearEarlierRun(folder);
             Files.createDirectories(folder.resolve(Audit.VENUE_RECORDS));
-            return new Simulation(setup).runInto(folder, progress);
+            return new Simulation(setup, world).runInto(folder, progress);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
