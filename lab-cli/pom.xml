@@ -17,6 +17,20 @@
       <groupId>io.crossvenue</groupId>
       <artifactId>crossvenue-lab</artifactId>
     </dependency>
+    <!-- OutsideCheckTest runs it as a process of its own, so it must be built first, but stays off the class path. -->
+    <dependency>
+      <groupId>io.crossvenue</groupId>
+      <artifactId>crossvenue-outside</artifactId>
+      <version>${project.version}</version>
+      <type>pom</type>
+      <scope>test</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
     <dependency>
       <groupId>io.vertx</groupId>
       <artifactId>vertx-json-schema</artifactId>

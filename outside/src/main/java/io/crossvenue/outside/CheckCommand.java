@@ -23,6 +23,11 @@ final class CheckCommand implements Callable<Integer> {
     @Option(names = "--clock-slack-ms", description = "How far the client's clock may be from the venues'. Default: 0.")
     private long slackMs;
 
+    @Option(
+            names = "--untimed",
+            description = "Leave out every limit on how long something may take, for a slow or busy machine.")
+    private boolean untimed;
+
     @Parameters(arity = "1..*", paramLabel = "VENUE.jsonl", description = "Every venue's record.")
     private List<Path> venues;
 
@@ -32,7 +37,7 @@ final class CheckCommand implements Callable<Integer> {
         System.out.println(history.summary());
         boolean held = true;
         for (Promise promise : Promise.values()) {
-            Tally tally = promise.judge(history);
+            Tally tally = untimed ? promise.judgeUntimed(history) : promise.judge(history);
             System.out.printf(
                     "%-9s %-22s %,9d checked %,7d failed%n", tally.verdict(), promise, tally.checked(), tally.failed());
             tally.examples().forEach(example -> System.out.println("    " + example));

@@ -48,8 +48,8 @@ final class BookChecks {
                 .sum();
         boolean rested = there.stream().anyMatch(child -> child.restedAt < from && child.endedAt > until);
         String when = book.contract() + " at " + book.t();
-        tally.expect(
+        tally.expectInTime(
                 level.own() <= Math.min(most, level.size()), "more is own than the desk had there", when, level, most);
-        tally.expect(level.own() > 0 || !rested, "the desk's size is shown as others'", when, level);
+        tally.expectInTime(level.own() > 0 || !rested, "the desk's size is shown as others'", when, level);
     }
 }

@@ -47,7 +47,7 @@ final class BotChecks {
             for (OrderHistory order : history.ordersOf(trader)) {
                 for (Sighting seen : order.sightings) {
                     if (keptTrying && seen.heard() < safeUntil) {
-                        tally.expect(!"lease".equals(seen.order().reason()), "lapsed too early", order, seen);
+                        tally.expectInTime(!"lease".equals(seen.order().reason()), "lapsed too early", order, seen);
                     }
                 }
                 expectStopped(history, tally, order, due, "outlived its lease");
@@ -75,7 +75,7 @@ final class BotChecks {
         List<Outage> outages = history.all(Outage.class);
         for (Sighting seen : order.askedAfter(due)) {
             if (!QuorumChecks.mayStop(outages, due, seen.asked())) {
-                tally.expect(!history.routing(seen), otherwise, order, seen);
+                tally.expectInTime(!history.routing(seen), otherwise, order, seen);
             }
         }
     }

@@ -28,7 +28,7 @@ final class FixChecks {
             tally.expect(answered, "neither entered nor refused", order, order.fixHeard);
             boolean refused = order.fixHeard.stream().anyMatch(heard -> heard.has(35, "9") || heard.has(35, "j"));
             if (!refused && order.fixSent.stream().anyMatch(sent -> sent.has(35, "F"))) {
-                tally.expect(
+                tally.expectInTime(
                         order.calls(Action.SWEEP).isEmpty(), "its cancel was neither refused nor carried out", order);
             }
         }

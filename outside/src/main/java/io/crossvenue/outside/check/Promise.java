@@ -106,7 +106,15 @@ public enum Promise {
     REVOKED_KEY;
 
     public Tally judge(History history) {
-        Tally tally = new Tally();
+        return judge(history, new Tally(true));
+    }
+
+    /** Leaves out every limit on how long something may take. */
+    public Tally judgeUntimed(History history) {
+        return judge(history, new Tally(false));
+    }
+
+    private Tally judge(History history, Tally tally) {
         check().accept(history, tally);
         return tally;
     }

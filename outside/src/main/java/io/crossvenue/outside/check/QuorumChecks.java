@@ -34,7 +34,7 @@ final class QuorumChecks {
                     .filter(child -> child.order.t() > outage.t() + IN_FLIGHT
                             && child.order.t() < outage.until() - history.clockSlack)
                     .toList();
-            tally.expect(
+            tally.expectInTime(
                     sent.isEmpty(),
                     "children left with no majority",
                     sent.size(),
@@ -72,7 +72,7 @@ final class QuorumChecks {
                 .toList()) {
             long from = previous;
             if (time > from) {
-                tally.expect(mayStop(outages, from, time), otherwise, Micros.format(from), Micros.format(time));
+                tally.expectInTime(mayStop(outages, from, time), otherwise, Micros.format(from), Micros.format(time));
                 previous = time;
             }
         }

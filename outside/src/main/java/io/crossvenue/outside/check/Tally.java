@@ -10,8 +10,20 @@ public final class Tally {
     private static final int EXAMPLES_MAX = 5;
 
     private final List<String> examples = new ArrayList<>();
+    private final boolean timed;
     private long checked;
     private long failed;
+
+    Tally(boolean timed) {
+        this.timed = timed;
+    }
+
+    /** For what a machine that is slow enough could break. Only a timed check judges it. */
+    void expectInTime(boolean held, String otherwise, Object... evidence) {
+        if (timed) {
+            expect(held, otherwise, evidence);
+        }
+    }
 
     /** The evidence is printed only for a failure, so it is given as objects and not as text. */
     void expect(boolean held, String otherwise, Object... evidence) {

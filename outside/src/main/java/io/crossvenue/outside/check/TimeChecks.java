@@ -26,8 +26,8 @@ final class TimeChecks {
             }
             long deadline = Micros.parse(enterBy);
             boolean sentLate = order.intent.t() > deadline + LAG_MAX + history.clockSlack;
-            tally.expect(
-                    !((gone || sentLate) && order.entered()), "entered after a 410, or when first sent late", order);
+            tally.expect(!(gone && order.entered()), "entered after a 410", order);
+            tally.expectInTime(!(sentLate && order.entered()), "entered after a 410, or when first sent late", order);
             if (order.closing != null) {
                 tally.expect(
                         Micros.parse(order.closing.createdAt()) <= deadline,
@@ -45,7 +45,7 @@ final class TimeChecks {
             String expireAt = order.terms.expireAt();
             if (expireAt != null) {
                 for (VenueChild.Line fill : order.venueFills()) {
-                    tally.expect(
+                    tally.expectInTime(
                             QuorumChecks.mayStop(outages, Micros.parse(expireAt), fill.t()),
                             "filled after its expiry",
                             order.terms,
@@ -68,7 +68,7 @@ final class TimeChecks {
                     boolean carried = child.order.expireTime() > 0;
                     tally.expect(
                             carried == (expireAt != null), "an expiry is missing, or was made up", order.terms, child);
-                    tally.expect(
+                    tally.expectInTime(
                             expireAt == null || child.endedAt <= Micros.parse(expireAt) + LAG_MAX,
                             "outlived its order's expiry",
                             order.terms,
@@ -102,15 +102,15 @@ final class TimeChecks {
             }
             if (order.closing != null) {
                 long created = Micros.parse(order.closing.createdAt());
-                boolean plausible =
-                        created >= order.intent.t() - LAG_MAX - slack && created <= order.acknowledgedAt() + slack;
-                tally.expect(
-                        plausible,
-                        "createdAt is not between its submit and its answer",
-                        order,
-                        order.closing.createdAt(),
-                        Micros.format(order.intent.t()),
-                        Micros.format(order.acknowledgedAt()));
+                String otherwise = "createdAt is not between its submit and its answer";
+                Object[] evidence = {
+                    order,
+                    order.closing.createdAt(),
+                    Micros.format(order.intent.t()),
+                    Micros.format(order.acknowledgedAt())
+                };
+                tally.expectInTime(created >= order.intent.t() - LAG_MAX - slack, otherwise, evidence);
+                tally.expect(created <= order.acknowledgedAt() + slack, otherwise, evidence);
             }
         }
     }

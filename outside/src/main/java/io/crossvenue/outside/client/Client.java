@@ -1,22 +1,26 @@
 package io.crossvenue.outside.client;
 
 import io.crossvenue.outside.record.Micros;
+import io.crossvenue.outside.record.OrderView;
 import io.crossvenue.outside.record.Recorder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import quickfix.ConfigError;
 
 /** One run: make traders, trade while connections drop, let every order end, and read the closing state. */
 public final class Client {
     private static final Duration DRAINING_MAX = Duration.ofSeconds(60);
-    /** Longer than a late bust takes to be made and found, and than a FIX engine takes to find a live router. */
+    /** Longer than a late bust takes to be made and found. */
     private static final Duration QUIET = Duration.ofSeconds(8);
 
     private final ClientOptions options;
@@ -26,7 +30,6 @@ public final class Client {
     private final List<Caller> everyone = new CopyOnWriteArrayList<>();
     private final AtomicInteger traderCount = new AtomicInteger();
     private final Tasks streams = new Tasks();
-    private Runnable stopDropCopy = () -> {};
 
     private Client(ClientOptions options, Operator operator) {
         this.options = options;
@@ -45,9 +48,9 @@ public final class Client {
             Client client = new Client(options, new Operator(new Caller(routers, "operator", key)));
             client.connect(trust);
             System.out.println("Trading");
-            client.trade();
+            OrderStream dropCopy = client.trade();
             System.out.println("Draining");
-            client.drain();
+            client.drain(dropCopy);
         }
     }
 
@@ -65,37 +68,40 @@ public final class Client {
         }
     }
 
-    private void trade() throws InterruptedException {
+    /** Returns the auditor's stream. */
+    private OrderStream trade() throws InterruptedException {
         OrderDraw draw = new OrderDraw(options, traders.get(0).caller());
         long end = Micros.now() + options.seconds * Micros.SECOND;
+        BooleanSupplier open =
+                () -> Micros.now() < end && (options.stopFile == null || Files.notExists(options.stopFile));
         Tasks tasks = new Tasks();
-        audit(draw, end, tasks);
+        OrderStream dropCopy = audit(draw, open, tasks);
+        tasks.start(() -> repeat(
+                open, 200, () -> draw.refreshOneBook(Chance.oneOf(traders).caller())));
+        tasks.start(() -> repeat(open, 300, () -> Chance.oneOf(traders).dropAConnection()));
         tasks.start(() ->
-                repeat(end, 200, () -> draw.refreshOneBook(Chance.oneOf(traders).caller())));
-        tasks.start(() -> repeat(end, 300, () -> Chance.oneOf(traders).dropAConnection()));
+                repeat(open, 4000, () -> new Blotter(Chance.oneOf(traders).caller()).list(false)));
+        tasks.start(() -> repeat(open, 1000, () -> new ControlsDrill(operator, draw, addTrader()).play()));
         tasks.start(() ->
-                repeat(end, 4000, () -> new Blotter(Chance.oneOf(traders).caller()).list(false)));
-        tasks.start(() -> repeat(end, 1000, () -> new ControlsDrill(operator, draw, addTrader()).play()));
-        tasks.start(() ->
-                repeat(end, 500, () -> new Quoter(Chance.oneOf(traders).caller(), draw).play(end)));
-        tasks.start(() -> repeat(end, 500, () -> new BotDrill(draw, addTrader()).cancelAll()));
-        tasks.start(() -> repeat(end, 500, () -> new BotDrill(draw, addTrader()).dieUnderALease()));
-        repeat(end, 1000 / options.perSec, () -> {
+                repeat(open, 500, () -> new Quoter(Chance.oneOf(traders).caller(), draw).play(open)));
+        tasks.start(() -> repeat(open, 500, () -> new BotDrill(draw, addTrader()).cancelAll()));
+        tasks.start(() -> repeat(open, 500, () -> new BotDrill(draw, addTrader()).dieUnderALease()));
+        repeat(open, 1000 / options.perSec, () -> {
             int index = Chance.between(0, traders.size() - 1);
             Trader trader = traders.get(index);
             trader.trade(draw.next(trader.caller().trader()), traders.get((index + 1) % traders.size()), tasks);
         });
         tasks.finish(DRAINING_MAX);
+        return dropCopy;
     }
 
-    private void audit(OrderDraw draw, long end, Tasks tasks) throws InterruptedException {
+    private OrderStream audit(OrderDraw draw, BooleanSupplier open, Tasks tasks) throws InterruptedException {
         Caller auditor = operator.add(prefix + "-auditor", "auditor");
         OrderStream dropCopy = new OrderStream(auditor, OrderStream.Kind.DROP_COPY);
-        stopDropCopy = dropCopy::stop;
         streams.start(dropCopy::run);
         dropCopy.awaitLive();
-        tasks.start(() -> repeat(end, 3000, dropCopy::drop));
-        tasks.start(() -> repeat(end, 500, () -> {
+        tasks.start(() -> repeat(open, 3000, dropCopy::drop));
+        tasks.start(() -> repeat(open, 500, () -> {
             String trader = Chance.oneOf(traders).caller().trader();
             new Blotter(auditor)
                     .search(
@@ -104,9 +110,10 @@ public final class Client {
                             Chance.oneOf(List.of("", draw.next(trader).contract())),
                             Chance.oneOf(List.of("", "", "filled", "cancelled", "expired")));
         }));
+        return dropCopy;
     }
 
-    private void drain() throws InterruptedException, IOException {
+    private void drain(OrderStream dropCopy) throws InterruptedException, IOException {
         for (Trader trader : traders) {
             trader.awaitAnswers();
         }
@@ -117,15 +124,30 @@ public final class Client {
             }
         }
         Thread.sleep(QUIET.toMillis());
+        Map<String, List<OrderView>> closing = new HashMap<>();
         for (Caller caller : everyone) {
-            new Blotter(caller).list(true);
+            closing.put(caller.trader(), new Blotter(caller).list(true));
         }
+        awaitLastStates(closing, dropCopy);
         for (Trader trader : traders) {
             new Blotter(trader.caller()).export();
         }
         traders.forEach(Trader::disconnect);
-        stopDropCopy.run();
+        dropCopy.stop();
         streams.finish(Routers.TIMEOUT);
+    }
+
+    /** Whatever has still not come after this wait is left for the checker to report. */
+    private void awaitLastStates(Map<String, List<OrderView>> closing, OrderStream dropCopy)
+            throws InterruptedException {
+        BooleanSupplier heard = () -> closing.values().stream().allMatch(dropCopy::hasHeard)
+                && traders.stream()
+                        .allMatch(trader -> trader.hasHeard(
+                                closing.getOrDefault(trader.caller().trader(), List.of())));
+        long deadline = Micros.now() + Caller.PATIENCE;
+        while (!heard.getAsBoolean() && Micros.now() < deadline) {
+            Thread.sleep(200);
+        }
     }
 
     private Caller addTrader() throws InterruptedException {
@@ -134,8 +156,8 @@ public final class Client {
         return caller;
     }
 
-    private static void repeat(long end, int meanPauseMs, Tasks.Task task) throws InterruptedException {
-        while (Micros.now() < end) {
+    private static void repeat(BooleanSupplier open, int meanPauseMs, Tasks.Task task) throws InterruptedException {
+        while (open.getAsBoolean()) {
             task.run();
             Chance.pause(0, 2 * meanPauseMs);
         }

@@ -42,6 +42,10 @@ public final class ClientOptions {
     @Option(names = "--seconds", description = "How long to send orders. Default: 60.")
     int seconds = 60;
 
+    @Option(names = "--stop-file", description = "Stop sending orders sooner, once this file exists.")
+    @Nullable
+    Path stopFile;
+
     @Option(names = "--per-sec", description = "Orders a second. Default: 30.")
     int perSec = 30;
 

@@ -2,11 +2,14 @@ package io.crossvenue.outside.client;
 
 import io.crossvenue.outside.record.Event.Fix;
 import io.crossvenue.outside.record.Micros;
+import io.crossvenue.outside.record.OrderView;
 import io.crossvenue.outside.record.Terms;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
@@ -35,6 +38,10 @@ final class FixSession extends ApplicationAdapter {
     private final SocketInitiator initiator;
     private final Session session;
     private final Map<String, Long> unansweredSince = new ConcurrentHashMap<>();
+    private final Set<String> endsHeard = ConcurrentHashMap.newKeySet();
+    /** By ExecID, the client's id of the order. */
+    private final Map<String, String> bustsHeard = new ConcurrentHashMap<>();
+
     private final AtomicInteger logons = new AtomicInteger();
     private final CountDownLatch loggedOn = new CountDownLatch(1);
 
@@ -68,6 +75,14 @@ final class FixSession extends ApplicationAdapter {
         while (unansweredSince.values().stream().anyMatch(sent -> Micros.now() - sent < ANSWER_MAX)) {
             Thread.sleep(200);
         }
+    }
+
+    /** Whether the end and every bust of each order has come. */
+    boolean hasHeard(List<OrderView> orders) {
+        return orders.stream()
+                .allMatch(order -> endsHeard.contains(order.clientOrderId())
+                        && Collections.frequency(bustsHeard.values(), order.clientOrderId())
+                                >= order.corrections().size());
     }
 
     /** Closes the connection with no Logout. The engine dials the next router. */
@@ -119,6 +134,12 @@ final class FixSession extends ApplicationAdapter {
         tags.remove(PASSWORD);
         Fix fix = new Fix(Micros.now(), caller.trader(), outgoing, logons.get(), tags);
         caller.record(fix);
+        if (fix.reportsOrder() && fix.reportsEnd()) {
+            endsHeard.add(fix.clientOrderId());
+        }
+        if (fix.reportsOrder() && fix.has(150, "H")) {
+            bustsHeard.put(fix.tag(17), fix.clientOrderId());
+        }
         if (fix.answersOrder()) {
             unansweredSince.remove(fix.clientOrderId());
         }

@@ -9,6 +9,9 @@ import io.crossvenue.outside.record.Micros;
 import io.crossvenue.outside.record.OrderView;
 import java.net.URI;
 import java.net.http.WebSocket;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
@@ -22,6 +25,7 @@ final class OrderStream {
     private final Caller caller;
     private final Kind kind;
     private final CountDownLatch live = new CountDownLatch(1);
+    private final Map<String, Long> versionsHeard = new HashMap<>();
     private String cursor = "";
     private int connections;
     private @Nullable Connection current;
@@ -67,6 +71,10 @@ final class OrderStream {
         }
     }
 
+    synchronized boolean hasHeard(List<OrderView> orders) {
+        return orders.stream().allMatch(order -> versionsHeard.getOrDefault(order.orderId(), -1L) >= order.version());
+    }
+
     synchronized void drop() {
         current = null;
     }
@@ -99,6 +107,7 @@ final class OrderStream {
         }
         if (message.has("orderId")) {
             OrderView order = Json.read(text, OrderView.class);
+            versionsHeard.merge(order.orderId(), order.version(), Math::max);
             caller.record(
                     switch (kind) {
                         case WHOLE -> new Push(Micros.now(), caller.trader(), order);

@@ -10,13 +10,14 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 
 /** Sends, amends and cancels a few quotes in batches, for long enough that their old children are dropped. */
 record Quoter(Caller caller, OrderDraw draw) {
     private static final int QUOTES = 4;
     private static final int ROUNDS = 150;
 
-    void play(long end) throws InterruptedException {
+    void play(BooleanSupplier trading) throws InterruptedException {
         List<Terms> quotes = new ArrayList<>();
         for (int i = 0; i < QUOTES; i++) {
             quotes.add(draw.quote(caller.trader()));
@@ -26,7 +27,7 @@ record Quoter(Caller caller, OrderDraw draw) {
                 .map(terms -> new Change(Action.SUBMIT, terms.clientOrderId(), terms))
                 .toList());
         List<Change> past = new ArrayList<>();
-        for (int round = 1; round <= ROUNDS && !open.isEmpty() && Micros.now() < end; round++) {
+        for (int round = 1; round <= ROUNDS && !open.isEmpty() && trading.getAsBoolean(); round++) {
             List<Change> changes = new ArrayList<>();
             for (Terms terms : quotes) {
                 String orderId = open.get(terms.clientOrderId());

@@ -3,6 +3,7 @@ package io.crossvenue.outside.client;
 import io.crossvenue.outside.record.Action;
 import io.crossvenue.outside.record.Event.Intent;
 import io.crossvenue.outside.record.Micros;
+import io.crossvenue.outside.record.OrderView;
 import io.crossvenue.outside.record.Terms;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,10 @@ record Trader(
         if (fix != null) {
             fix.awaitAnswers();
         }
+    }
+
+    boolean hasHeard(List<OrderView> orders) {
+        return streams.stream().allMatch(stream -> stream.hasHeard(orders)) && (fix == null || fix.hasHeard(orders));
     }
 
     void dropAConnection() {

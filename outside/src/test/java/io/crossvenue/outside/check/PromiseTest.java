@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.EnumSet;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -13,6 +15,18 @@ import org.junit.jupiter.params.provider.CsvFileSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class PromiseTest {
+    private static final Set<Promise> WITH_A_TIME_LIMIT = EnumSet.of(
+            Promise.REFUSES_WITHOUT_QUORUM,
+            Promise.KEEPS_TRADING,
+            Promise.ENTER_BY,
+            Promise.MAJORITY_TIME,
+            Promise.EXPIRY_HOLDS,
+            Promise.VENUE_EXPIRY,
+            Promise.CANCEL_ALL,
+            Promise.LEASE,
+            Promise.OWN_SIZE,
+            Promise.FIX_ANSWERS);
+
     @TempDir
     Path folder;
 
@@ -40,6 +54,9 @@ class PromiseTest {
 
         assertThat(tally.verdict()).isEqualTo("BROKEN");
         assertThat(tally.examples()).anyMatch(example -> example.startsWith(complaint));
+        if (!WITH_A_TIME_LIMIT.contains(promise)) {
+            assertThat(promise.judgeUntimed(records.read(folder)).verdict()).isEqualTo("BROKEN");
+        }
     }
 
     @ParameterizedTest
@@ -63,6 +80,15 @@ class PromiseTest {
 
         records.replace(920, "\"clientOrderId\":\"c\"", "\"clientOrderId\":\"e\"");
         assertThat(Promise.ENTER_BY.judge(records.read(folder)).verdict()).isEqualTo("BROKEN");
+    }
+
+    @Test
+    void anUntimedCheckDoesNotJudgeAPauseInTrading() throws IOException {
+        Records records = new Records();
+        records.replace(1000, "\"t\":1000", "\"t\":40000000");
+
+        assertThat(Promise.KEEPS_TRADING.judgeUntimed(records.read(folder)).verdict())
+                .isEqualTo("untested");
     }
 
     @Test
