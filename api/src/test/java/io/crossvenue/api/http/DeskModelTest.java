@@ -27,10 +27,12 @@ import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Random edits, announcements, uploads and picks of a forked copy, through the API and on a {@link PlainDesk}. */
+@Tag("slow")
 class DeskModelTest {
     private static final long DAY_MICROS = 86_400_000_000L;
     private static final int DAYS = 3;

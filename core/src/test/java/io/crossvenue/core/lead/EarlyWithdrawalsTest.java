@@ -25,12 +25,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a leader or a venue could not cancel promptly at the expiry is withdrawn before it. */
+@Tag("slow")
 class EarlyWithdrawalsTest {
     private static final long SECOND = 1_000_000;
 

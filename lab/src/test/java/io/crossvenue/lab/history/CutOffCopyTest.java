@@ -13,9 +13,11 @@ import io.crossvenue.router.ArchiveOptions;
 import io.crossvenue.router.front.Front;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The only shard is restored, and an operator vouches that a router is gone. It is only cut off, and has the lost changes. */
+@Tag("slow")
 class CutOffCopyTest {
     private static final long RETENTION_MILLIS = 20_000;
 

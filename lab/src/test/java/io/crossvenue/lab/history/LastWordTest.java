@@ -20,11 +20,13 @@ import io.crossvenue.router.front.Front;
 import io.crossvenue.venue.config.VenueEvent;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A change gets its date at one router, and reaches the leader only after others. */
+@Tag("slow")
 class LastWordTest {
     private static final OrderRef QUOTE = new OrderRef.ByKey(Routers.key("quote"));
     private static final DeskChange KILL = new DeskChange.SetKill(Kill.DESK, true);

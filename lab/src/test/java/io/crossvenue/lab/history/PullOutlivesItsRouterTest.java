@@ -17,6 +17,7 @@ import io.crossvenue.virtual.Storage;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -25,6 +26,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Only the router that pulls knows of it. It dies once it has called the desk stopped, and the others come back. */
+@Tag("slow")
 class PullOutlivesItsRouterTest {
     private Routers routers = Routers.trading(1);
     private Routers.Node third = routers.follower();

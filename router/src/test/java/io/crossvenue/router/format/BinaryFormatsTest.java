@@ -46,8 +46,10 @@ import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
 class BinaryFormatsTest {
     private static final long AT = 1_800_000_000_000_000L;
     private static final OrderKey KEY = new OrderKey("ann", "C7", "a1");
