@@ -23,7 +23,7 @@ class BestPriceTest {
         String id = terminal.json(order + " --tif gtc --venues " + venue)
                 .path("orderId")
                 .asText();
-        terminal.await("explain " + id + " --as operator", "acknowledged " + id + "-1");
+        terminal.await("explain " + id + " --as operator", "acknowledged " + id);
         return id;
     }
 
@@ -32,6 +32,7 @@ class BestPriceTest {
         CLUSTER.setBook("cedar", "C0", "", "0.55 10000");
         CLUSTER.setBook("alder", "C0", "", "0.55 10, 0.62 10000");
         String colleague = rest("sell C0 1 0.54 --as T1", "cedar");
+        int first = terminal.awaitRestingChild(colleague, 0);
         terminal.await("book C0", "cedar 0.54");
         terminal.await("book C0", "alder 0.62");
 
@@ -40,7 +41,7 @@ class BestPriceTest {
         assertThat(buy.path("filled").asLong()).isEqualTo(5_000);
         assertThat(buy.path("averageNetPrice").asText()).isEqualTo("0.55");
         assertThat(terminal.ok("explain " + buy.path("orderId").asText())).contains("stepping aside: 431.");
-        terminal.await("explain " + colleague + " --as T1", "acknowledged " + colleague + "-2");
+        terminal.awaitRestingChild(colleague, first + 1);
         assertThat(terminal.ok("explain " + colleague + " --as T1")).contains("filled 0 of 1");
     }
 

@@ -122,15 +122,16 @@ class DeskCommandsTest {
     void anAnnouncedFeePullsAChildThatItWouldPushPastItsLimit() throws Exception {
         terminal.ok("admin contract C3 --on cedar=C3");
         String id = terminal.json("buy C3 10 0.30 --tif gtc").path("orderId").asText();
-        terminal.await("explain " + id, "acknowledged");
+        int first = terminal.awaitRestingChild(id, 0);
 
         terminal.ok(
                 "admin fee cedar --taker flat=0.1 --maker flat=0.1 --round-to 0.01 --rounding up --from 2999-01-01T00:00:00Z");
 
-        terminal.await("explain " + id, "acknowledged " + id + "-2");
+        int second = terminal.awaitRestingChild(id, first + 1);
         JsonNode children = terminal.json("explain " + id).at("/order/children");
-        assertThat(children.at("/0/state").asText()).isEqualTo("cancelled");
-        assertThat(new BigDecimal(children.at("/1/price").asText())).isLessThanOrEqualTo(new BigDecimal("0.20"));
+        assertThat(children.get(first).path("state").asText()).isEqualTo("cancelled");
+        assertThat(new BigDecimal(children.get(second).path("price").asText()))
+                .isLessThanOrEqualTo(new BigDecimal("0.20"));
     }
 
     @Test

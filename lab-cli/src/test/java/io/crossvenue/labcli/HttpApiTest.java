@@ -68,6 +68,7 @@ class HttpApiTest {
         api.call(202, operator, "vouchWithout", "{'router':0}");
         api.call(204, operator, "waiveVenue", "", "alder");
         api.call(404, operator, "waiveVenue", "", "nowhere");
+        api.call(204, operator, "reopen", "");
         api.call(202, operator, "handOver", "");
         api.call(202, operator, "handOver", "{}");
         api.call(400, operator, "handOver", "{'to':9}");
@@ -169,17 +170,34 @@ class HttpApiTest {
                 .path("orderId")
                 .asText();
         terminal.await("explain " + id, "paused");
-        api.call(200, operator, "resumeOrder", "", id);
-        terminal.await("explain " + id, "acknowledged " + id + "-2");
-        api.call(409, operator, "settleChild", "{'note':'a drill','fills':[]}", id + "-2");
-        String venue = api.call(200, trader, "getOrder", "", id)
-                .at("/children/1/venue")
-                .asText();
+        JsonNode child = resumeUntilAChildRests(id);
+        String childId = child.path("id").asText();
+        api.call(409, operator, "settleChild", "{'note':'a drill','fills':[]}", childId);
+        String venue = child.path("venue").asText();
         CLUSTER.control(venue, "POST", "/events", Map.of("do", "venueCut"));
-        api.call(200, operator, "settleChild", "{'note':'a drill','fills':[],'route':false}", id + "-2");
+        api.call(200, operator, "settleChild", "{'note':'a drill','fills':[],'route':false}", childId);
         CLUSTER.control(venue, "POST", "/events", Map.of("do", "undo"));
         terminal.await("explain " + id, "settled one of its children by hand");
         api.call(200, operator, "setTraderLimits", "{'children':'none'}", "T0");
+    }
+
+    /** On a slow machine a child may miss its deadline, and the cap then pauses its order again. */
+    private JsonNode resumeUntilAChildRests(String id) throws Exception {
+        while (true) {
+            JsonNode order = api.call(200, trader, "getOrder", "", id);
+            JsonNode children = order.path("children");
+            JsonNode last = children.path(children.size() - 1);
+            if (last.path("state").asText().equals("working")
+                    && last.path("size").asLong() >= 20) {
+                return last;
+            }
+            if (order.path("status").asText().equals("paused")
+                    && !List.of("pending", "working")
+                            .contains(last.path("state").asText())) {
+                api.call(200, operator, "resumeOrder", "", id);
+            }
+            Thread.sleep(50);
+        }
     }
 
     private void changeTheDesk() throws Exception {

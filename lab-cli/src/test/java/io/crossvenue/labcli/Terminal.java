@@ -48,7 +48,26 @@ public record Terminal(TestCluster cluster) {
 
     /** Repeats a command until its output shows the text, whatever the spacing. The test's timeout ends the wait. */
     public void await(String line, String text) throws InterruptedException {
-        while (!ok(line).replaceAll(" +", " ").contains(text)) {
+        String shown = ok(line);
+        try {
+            while (!shown.replaceAll(" +", " ").contains(text)) {
+                Thread.sleep(50);
+                shown = ok(line);
+            }
+        } catch (InterruptedException | AssertionError e) {
+            e.addSuppressed(new AssertionError("'" + text + "' never came. The last output was:\n" + shown));
+            throw e;
+        }
+    }
+
+    /** Returns its index among its order's children, which is at least {@code from}. On a slow machine, children before it may miss their deadlines. */
+    public int awaitRestingChild(String id, int from) throws IOException, InterruptedException {
+        while (true) {
+            JsonNode children = json("admin explain " + id).at("/order/children");
+            int last = children.size() - 1;
+            if (last >= from && children.get(last).path("state").asText().equals("working")) {
+                return last;
+            }
             Thread.sleep(50);
         }
     }

@@ -51,9 +51,10 @@ class OperationsPageTest extends ConsoleFixture {
     @Test
     void aVenuesOwnHaltIsNamedAndCannotBeResumedFromHere() {
         openOperations(0, CLUSTER.info().operatorKey());
-        CLUSTER.control("cedar", "POST", "/events", Map.of("do", "venueHalt", "forSec", 6));
+        CLUSTER.control("cedar", "POST", "/events", Map.of("do", "venueHalt"));
 
         browser.sees("#venue-health tr", "cedar", "Halted by the venue Kill");
+        CLUSTER.control("cedar", "POST", "/events", Map.of("do", "undo"));
         browser.sees("#venue-health tr", "cedar", "In use");
     }
 

@@ -329,11 +329,12 @@ class WhatIsSeenIsSentTest extends ConsoleFixture {
         browser.sees(".timeline", "resting");
         String venue = browser.texts(".timeline .venue").get(0);
 
-        CLUSTER.control(venue, "POST", "/events", Map.of("do", "venueCut", "forSec", 6));
+        CLUSTER.control(venue, "POST", "/events", Map.of("do", "venueCut"));
         browser.click("#cancel");
         browser.sees("#detail-body", "Cancelling", "has not ended: up to 50 more may fill");
         assertThat(browser.texts("#detail-body").get(0)).doesNotContain("Cancelled");
         CLUSTER.setBook(venue, "C15", "", "0.35 50");
+        CLUSTER.control(venue, "POST", "/events", Map.of("do", "undo"));
 
         browser.sees(ORDER, "Filled 50");
         CLUSTER.awaitReady();
