@@ -6,7 +6,6 @@ import io.crossvenue.replication.format.Seal;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Objects;
-import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -109,11 +108,6 @@ public final class Witness implements AutoCloseable {
     /** The replica's note of this kind. {@link #delete} leaves it alone. */
     public WitnessNote note(String kind) {
         return new WitnessNote(memory, path.resolveSibling(path.getFileName() + "-" + kind));
-    }
-
-    /** As {@link #note}, in a lasting witness's folder. */
-    public WitnessNote lastingNote(String kind, Disk disk, Path folder, Executor worker) {
-        return new LastingNote(disk, folder, path.getFileName() + "-" + kind, worker);
     }
 
     public void delete() {

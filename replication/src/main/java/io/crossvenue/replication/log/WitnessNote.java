@@ -15,13 +15,13 @@ import org.slf4j.LoggerFactory;
  * A small file beside a {@link Witness}. It outlasts the process and is never restored with a disk. A note only ever
  * permits something, so one that is lost or cannot be written costs time and never safety.
  */
-public sealed class WitnessNote permits LastingNote {
+public final class WitnessNote {
     private static final Logger LOG = LoggerFactory.getLogger(WitnessNote.class);
     private static final int MAGIC = 0x43564E54; // CVNT
 
     private final Disk memory;
     private final Path path;
-    final Seal seal;
+    private final Seal seal;
 
     WitnessNote(Disk memory, Path path) {
         this.memory = memory;

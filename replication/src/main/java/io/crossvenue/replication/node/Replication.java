@@ -21,7 +21,6 @@ import io.crossvenue.replication.log.ReplicaCopy;
 import io.crossvenue.replication.log.Snapshot;
 import io.crossvenue.replication.log.SyncTimes;
 import io.crossvenue.replication.log.Witness;
-import io.crossvenue.replication.log.WitnessNote;
 import io.crossvenue.replication.peer.Heartbeats;
 import io.crossvenue.replication.peer.Identity;
 import io.crossvenue.replication.peer.PeerPort;
@@ -71,7 +70,6 @@ public final class Replication implements AutoCloseable {
     private final List<Consumer<String>> awaitingIdentity = new ArrayList<>();
     private final SyncTimes syncTimes;
     private volatile boolean cold;
-    private volatile long seat;
     private volatile @Nullable String cluster;
     private volatile @Nullable Identity latest;
     private volatile @Nullable Placement latestPlacement;
@@ -221,25 +219,6 @@ public final class Replication implements AutoCloseable {
             }
         }
         listener.accept(known);
-    }
-
-    /** The {@linkplain Identity#seat seat} with which this process began. Ask once the identity is known. */
-    public long seat() {
-        return seat;
-    }
-
-    /**
-     * Each place for a note that outlasts this router's process and disk. Only that beside a lasting witness outlasts a reboot.
-     * Ask once the identity is known.
-     */
-    public List<WitnessNote> notes(String kind) {
-        Witness witness = new Witness(host.memory(), witnessDir, Objects.requireNonNull(cluster), membership.self(), 0);
-        Path lasting = options.lastingWitnessDir();
-        return lasting == null
-                ? List.of(witness.note(kind))
-                : List.of(
-                        witness.note(kind),
-                        witness.lastingNote(kind, host.disk(), lasting, host.newWorker(kind + "-note")));
     }
 
     /** What to show for each of this router's replicas until the identity is known. Any thread may call it. */
@@ -401,7 +380,6 @@ public final class Replication implements AutoCloseable {
     private void identify(Identity identity) {
         clearMovedReplicas(identity.cluster());
         serveFormerReplicas(identity.cluster());
-        seat = identity.seat();
         port.identify(identity);
         synchronized (awaitingIdentity) {
             cluster = identity.cluster();
