@@ -111,15 +111,15 @@ class LoneRouterTest {
     void withNoLeaderOnlyTheRescueKeyCanPullAndASilentVenueFailsIt() {
         String pull = "admin pull 0 --url " + config.httpUrl(0) + " --ca "
                 + config.credentials().authority();
-        Path killRequest = config.dataDir(0).resolve("pull/kill-request");
 
-        assertThat(CommandRun.of(pull + " --key " + operatorKey).err()).contains("rescue.key");
-        assertThat(killRequest).doesNotExist();
+        CommandRun refused = CommandRun.of(pull + " --key " + operatorKey);
+        assertThat(refused.err()).contains("rescue.key");
+        assertThat(refused.out()).isEmpty();
 
         CommandRun run = CommandRun.of(pull + " --key-file " + config.dataDir(0).resolve("rescue.key"));
         assertThat(run.exit()).isEqualTo(1);
         assertThat(run.out()).contains("alder", "cannot be reached", "may still be live");
-        assertThat(killRequest).exists();
+        assertThat(run.out()).contains("No leader has been in reach for 30 s", "crossvenue admin reopen");
     }
 
     @Test
