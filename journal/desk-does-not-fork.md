@@ -37,7 +37,7 @@ The pick is one more revision of the picked copy. The rows that only a dropped c
 - **A shard that had the dropped copy has booked it.** `DeskRewind` takes its retirements and adjustments back to the fork. Two things cannot be exact: a freed name has no fills left, and an undone adjustment comes back as the latest trade. `admin copies` names those contracts before the pick, and that shard's alert does afterwards.
 - **A vouch usually forks.** It turns on the kill switch, which is a revision. If the router that was vouched for returns with more, an operator must pick, where 0.6.0 merged.
 
-We had expected that taking adjustments back in reverse order would be exact. It marked a cost as doubtful in 18 of 100 random seeds, through undos. An adjustment that is dropped together with its undo is now left alone.
+We had expected that taking adjustments back in reverse order would be exact. It left a cost different or doubtful in 18 of 100 random seeds, and undos were the cause. An adjustment that is dropped together with its undo is now left alone.
 
 ## Result
 
