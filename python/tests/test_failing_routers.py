@@ -26,10 +26,10 @@ class Cluster:
         self.waiting: list[tuple[int, str]] = []
 
     @asynccontextmanager
-    async def client(self) -> AsyncIterator[Client]:
+    async def client(self, key: str = "key") -> AsyncIterator[Client]:
         async with RawTestServer(self.answer) as server, asyncio.timeout(60):
             urls = [str(server.make_url(f"/{number}")) for number in range(self.size)]
-            async with Client(urls, "key") as client:
+            async with Client(urls, key) as client:
                 yield client
 
     async def answer(self, request: web.BaseRequest) -> web.StreamResponse:

@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import logging
+import math
 import os
 import secrets
 from collections.abc import AsyncGenerator, AsyncIterator, Sequence
@@ -12,6 +13,7 @@ from datetime import datetime, timedelta
 from typing import Self, TypedDict, Unpack
 from urllib.parse import quote
 
+from . import arguments
 from .errors import CrossvenueError, OutcomeUnknown, Refused, StreamGap
 from .lease import keep_renewing
 from .models import Book, Json, Order, Outcome, Price, Side, Size, TimeInForce
@@ -54,10 +56,8 @@ class Client:
     """Use it in `async with`. A call is repeated for `patience` seconds, and raises `Refused` or `OutcomeUnknown`."""
 
     def __init__(self, urls: Sequence[str], key: str, *, ca: str | None = None, patience: float = 20) -> None:
-        if isinstance(urls, str) or not urls:
-            raise ValueError("urls must be a list of the routers' addresses")
-        self._settings = list(dict.fromkeys(urls)), key, ca
-        self._patience = patience
+        self._settings = arguments.urls(urls), arguments.key(key), ca
+        self._patience = patience if patience == math.inf else arguments.seconds("patience", patience)
         self._newest = NewestOrders()
         self._prefix = secrets.token_hex(8)
         self._order_numbers = itertools.count(1)
@@ -109,14 +109,17 @@ class Client:
         **options: Unpack[Options],
     ) -> Order:
         """Returns once the order is saved. It enters at most once, and not after `enter_within` seconds."""
+        enter_within = arguments.seconds("enter_within", enter_within)
+        if options.get("pay_for_speed") is not None:
+            options["pay_for_speed"] = arguments.price("pay_for_speed", options["pay_for_speed"])
         name = UnsentId(self.new_id()) if client_order_id is None else client_order_id
         decided = self._routers.decide()
         body = {
             "clientOrderId": name,
             "contract": contract,
             "side": side,
-            "size": size,
-            "limit": str(limit),
+            "size": arguments.number("size", size),
+            "limit": arguments.price("limit", limit),
             "timeInForce": time_in_force,
             "enterBy": decided + timedelta(seconds=enter_within),
             **{_camel_case(option): value for option, value in options.items()},
@@ -132,8 +135,8 @@ class Client:
         """`size` is the new total, which includes what has filled."""
         body = {
             "amendId": f"{self._prefix}-a{next(self._amend_numbers)}",
-            "size": size,
-            "limit": None if limit is None else str(limit),
+            "size": None if size is None else arguments.number("size", size),
+            "limit": None if limit is None else arguments.price("limit", limit),
         }
         return self._read(await self.change("PATCH", _path("orders", order_id), body))
 
@@ -198,11 +201,13 @@ class Client:
 
     def books(self, contracts: list[str], *, depth: int = 10, outcome: Outcome = "yes") -> AsyncGenerator[Book, None]:
         """The latest book of each contract as it changes, and an empty, `stale` one if none has come for 3 s."""
+        contracts = arguments.names("contracts", contracts)
         return latest_books(self._routers, contracts, {"depth": str(depth), "outcome": outcome}, self._may_exist)
 
     @asynccontextmanager
     async def lease(self, name: str, ttl: float = 5) -> AsyncIterator[str]:
         """Orders that name it are cancelled `ttl` seconds after this block ends, or the program dies or hangs."""
+        ttl = arguments.seconds("ttl", ttl)
         renewal = Request("PUT", _path("leases", name), body={"ttlMs": round(ttl * 1000)}, urgent=True)
         await self._repeater.send(renewal, self._patience, partly=True)
         task = asyncio.create_task(keep_renewing(self._routers, renewal, ttl))

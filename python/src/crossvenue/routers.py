@@ -105,7 +105,7 @@ class Routers:
             headers = {"Authorization": f"Bearer {key}"}
             return aiohttp.ClientSession(connector=connector, headers=headers, trace_configs=[trace])
 
-        self.urls = [url.strip().rstrip("/") for url in urls]
+        self.urls = list(urls)
         self.current = self.urls[0]
         self._silent: set[str] = set()
         """While no router serves, those that did not answer their last probe."""

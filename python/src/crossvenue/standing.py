@@ -4,6 +4,7 @@ import asyncio
 from decimal import Decimal
 from typing import Unpack
 
+from . import arguments
 from .client import Client, Options, UnsentId
 from .errors import Refused
 from .models import Order, Price, Side, Size
@@ -39,7 +40,11 @@ class StandingOrder:
         A later `withdraw` overrules it.
         """
         withdrawals = self._withdrawals
-        price = Decimal(str(limit))
+        try:
+            size, price = arguments.number("size", size), arguments.number("limit", limit)
+        except ValueError:
+            await self.withdraw()  # Its caller no longer wants the old terms either.
+            raise
         async with self._turn:
             trusted, self._trusted = self._trusted, False
             if not (trusted and await self._amend(size, price)):
