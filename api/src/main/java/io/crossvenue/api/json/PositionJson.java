@@ -40,6 +40,10 @@ public final class PositionJson {
 
     /** What stands beside the rows of an answer. */
     public static void rest(JsonOut out, Front.PositionPage page) {
+        if (page.streamCursor().lacksAShard()) {
+            out.nothing("retired").nothing("streamCursor");
+            return;
+        }
         out.object(
                         "retired",
                         page.retired(),
