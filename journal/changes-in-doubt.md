@@ -32,3 +32,11 @@ These were weighed by reading, and not built.
 - **Settle an amendment by comparing the order's terms.** Another amendment can give the same terms, and unchanged terms prove nothing.
 
 The ticket's own storage and its *Repeat it* button are gone, since the page now asks by itself.
+
+With both followers paused for 50 s on real processes, the amendment stayed *In doubt* throughout, and read "It was saved" once they had resumed.
+
+## The browser's own repeats
+
+Chromium 156 has the fault that [aiohttp had](bugs/q1-saved-cancel-called-refused.md), and for POST too. A stand-in server closed a kept connection in place of an answer. It got the POST twice, and the page saw only the second answer, a 503. A page can neither count copies nor ask for a new connection.
+
+Calling every 503 a doubt would be right, but then each order for a shard that is down would lock the ticket until that shard returned. So only `no-leader` is a doubt, and only if every shard had a leader when the request left. That covers a leader that dies behind a TCP balancer. The rest is in the known issues.

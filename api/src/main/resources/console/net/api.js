@@ -147,11 +147,13 @@ async function repeatWhileUnknown({ method, path, body, headers: dated }, onRepe
   let [inDoubt, refusal, code] = [false, "", ""];
   // The wall clock, read just before each attempt, so that a laptop that wakes does not send an old order.
   while (Date.now() < giveUpAt) {
+    const hadLeaders = routers.reach === "serving";
     try {
       return await attempt(method, path, { body, headers });
     } catch (caught) {
       const error = /** @type {ApiError} */ (caught);
-      inDoubt ||= error.unknown;
+      // A browser sends a request again by itself if a kept connection breaks, so a leader may have saved it before it went.
+      inDoubt ||= error.unknown || (hadLeaders && error.code === "no-leader");
       if (isNew && (!inDoubt || error.neverEntered)) unusedIds.add(id);
       if (!inDoubt || error.neverEntered || error.partlySaved || error.code === "lost") throw error;
       if (error.judged) [refusal, code] = [`. A repeat was refused: ${error.message}`, error.code];

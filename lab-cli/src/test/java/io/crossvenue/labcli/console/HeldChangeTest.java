@@ -106,6 +106,25 @@ class HeldChangeTest extends ConsoleFixture {
         browser.sees(ORDER, "Buy YES 100");
     }
 
+    /** A browser sends any request again by itself if a kept connection breaks, and shows only the second answer. */
+    @Test
+    void anOrderThatWasSavedAsItsLeaderDiedIsNotCalledRefused() {
+        openContract(0, CLUSTER.key(1), "C7");
+        browser.run("""
+                const real = fetch;
+                window.fetch = async (url, options) => {
+                    const answer = await real(url, options);
+                    if (options.method !== "POST" || !url.endsWith("/v1/orders")) return answer;
+                    window.fetch = real;
+                    return Response.json({code: "no-leader", detail: "no leader"}, {status: 503});
+                };
+                """);
+
+        browser.press("b50", TAB, "0.45", ENTER);
+
+        browser.sees("#ticket-result", "Accepted as order");
+    }
+
     @Test
     void a503ThatIsNotARoutersLeavesADoubt() {
         openContract(0, CLUSTER.key(0), "C1");
