@@ -5,7 +5,7 @@ import { Poll } from "./net/poll.js";
 import { routers } from "./net/routers.js";
 import { byId, say } from "./ui/dom.js";
 import { time } from "./ui/format.js";
-import { describeKills } from "./ui/kills.js";
+import { describeKills, noteKills } from "./ui/kills.js";
 import { markFresh, markStale } from "./ui/stale.js";
 
 const TROUBLE = {
@@ -55,6 +55,7 @@ export function watchKills(onMe) {
     load: () => get("/v1/me"),
     show: (/** @type {import("./net/types.js").Me} */ me) => {
       [on, heardAt, current] = [describeKills(me.kills), Date.now(), true];
+      noteKills(me);
       none = me.role === "operator" ? "none was on" : "none was on for you";
       draw();
       onMe(me);

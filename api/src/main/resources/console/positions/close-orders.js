@@ -1,8 +1,8 @@
 import { deliver, ENTER_WITHIN_MS, getPatiently, newId, path, pause } from "../net/api.js";
 import { doubts } from "../net/doubts.js";
 import { routers } from "../net/routers.js";
-import { isOpen } from "../trade/words.js";
-import { count } from "../ui/format.js";
+import { isOpen, standing } from "../trade/words.js";
+import { count, price } from "../ui/format.js";
 import { sum } from "./close-side.js";
 
 const FOLLOW_FOR_MS = 15_000;
@@ -28,9 +28,16 @@ export async function limitsOf(trader) {
  * @param {{sizeMax: number, trader?: string, onRepeat: () => void}} options
  */
 export async function sendCloses(contract, sides, { sizeMax, trader, onRepeat }) {
-  let closed = 0;
-  const report = () => `Closed ${count(closed)} of ${count(sum(sides.map(({ size }) => size)))}.`;
-  const legs = sides.map((side) => ({ ...side, left: Math.ceil(side.size), stopped: false }));
+  const legs = sides.map((side) => ({ ...side, left: Math.ceil(side.size), stopped: false, filled: 0, dollars: 0, why: "" }));
+  const closed = () => sum(legs.map(({ filled }) => filled));
+  const report = () =>
+    [
+      closed() ? `Closed ${count(closed())} of ${count(sum(sides.map(({ size }) => size)))}.` : "Nothing traded.",
+      ...legs.map(({ side, filled, dollars }) => filled && `${side === "buy" ? "Bought" : "Sold"} ${count(filled)} at ${price(String(dollars / filled))} net.`),
+      ...new Set(legs.map(({ why }) => why)),
+    ]
+      .filter(Boolean)
+      .join(" ");
   const turn = Math.ceil(Math.min(...legs.map(({ left }) => left)) / TURNS);
   try {
     for (;;) {
@@ -41,16 +48,18 @@ export async function sendCloses(contract, sides, { sizeMax, trader, onRepeat })
       const size = Math.min(next.left, most, sizeMax);
       const enterBy = new Date(routers.now() + ENTER_WITHIN_MS).toISOString();
       const order = { clientOrderId: newId(), contract, side: next.side, size, limit: next.limit, timeInForce: "ioc", reduceOnly: true, enterBy };
-      const filled = await filledInTheEnd(order, trader, onRepeat);
-      closed = sum([closed, filled]);
-      next.left -= Math.ceil(filled);
-      next.stopped = filled < size;
+      const ended = await untilEnded(order, trader, onRepeat);
+      next.filled = sum([next.filled, ended.filled]);
+      next.dollars += ended.filled * Number(ended.averageNetPrice);
+      next.left -= Math.ceil(ended.filled);
+      next.stopped = ended.filled < size;
+      next.why = next.stopped ? standing(ended) : "";
     }
   } catch (error) {
-    if (closed && error instanceof Error) error.message = `${report()} The next order: ${error.message}`;
+    if (closed() && error instanceof Error) error.message = `${report()} The next order: ${error.message}`;
     throw error;
   }
-  return closed ? report() : "Nothing traded.";
+  return report();
 }
 
 /**
@@ -70,8 +79,9 @@ export function requireNoCloseInDoubt(contract, trader) {
   throw Object.assign(new Error(`No new order was sent, because an earlier close may still trade. ${advice}`), { outcome: doubts.release(earlier) });
 }
 
-/** @param {{orderId: string, size: number, filled: number}} order one that has ended */
-export const closeResult = ({ orderId, size, filled }) => `Order ${orderId} has ended, and closed ${count(filled)} of ${count(size)}.`;
+/** @param {import("../net/types.js").Summary} order one that has ended */
+export const closeResult = ({ orderId, size, filled, averageNetPrice }) =>
+  `Order ${orderId} has ended, and closed ${count(filled)} of ${count(size)}${filled ? ` at ${price(averageNetPrice)} net` : ""}.`;
 
 /** @param {string} [trader] */
 const ordersOf = (trader) => (trader ? path`/v1/admin/traders/${trader}/orders` : "/v1/orders");
@@ -82,7 +92,7 @@ const ordersOf = (trader) => (trader ? path`/v1/admin/traders/${trader}/orders` 
  * @param {string | undefined} trader
  * @param {() => void} onRepeat
  */
-async function filledInTheEnd(body, trader, onRepeat) {
+async function untilEnded(body, trader, onRepeat) {
   const about = `Close ${trader ? `${trader}'s` : "your"} position in ${body.contract} (${body.side} ${count(body.size)} YES, limit ${body.limit})`;
   const close = { about, kind: /** @type {const} */ ("close"), method: "POST", path: ordersOf(trader), body, headers: {} };
   let { body: order } = await deliver("POST", close.path, body, { ...close, onRepeat });
@@ -96,5 +106,5 @@ async function filledInTheEnd(body, trader, onRepeat) {
     order = await getPatiently(path`/v1/orders/${order.orderId}`).catch(() => order);
   }
   doubts.remove(doubt);
-  return order.filled;
+  return order;
 }

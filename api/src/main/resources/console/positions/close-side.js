@@ -2,6 +2,7 @@ import { parseLimit } from "../trade/figures.js";
 import { isAnyPrice } from "../trade/words.js";
 import { element, say, tag } from "../ui/dom.js";
 import { count, micros, price } from "../ui/format.js";
+import { isKilled } from "../ui/kills.js";
 
 /** @typedef {{venue: string, price: string, netPrice: string, limitToTake: string | null, size: number, own: number}} Level */
 
@@ -64,19 +65,21 @@ export class CloseSide {
     this.#parts = Object.entries(byVenue).flatMap(([venue, size]) => (this.sign * size < 0 ? [[venue, Math.abs(size)]] : []));
     this.#levels = (this.side === "buy" ? asks : bids)
       .filter(({ size, own, limitToTake }) => size > own && limitToTake !== null)
-      .filter((level) => listings.some(({ venue, loggedOn }) => venue === level.venue && loggedOn));
+      .filter((level) => listings.some(({ venue, state, halted, loggedOn }) => venue === level.venue && state === "open" && !halted && loggedOn))
+      .filter(({ venue }) => !isKilled(venue));
   }
 
-  draw() {
+  /** @param {string} noPreview why the book says nothing of what would close; else "" */
+  draw(noPreview) {
     const [worst, other] = this.side === "buy" ? ["Highest", "selling"] : ["Lowest", "buying"];
     const total = this.#taken().reduce((all, { size, netPrice }) => all + size * Number(netPrice), 0);
     const at = this.limit ? `At ${price(this.limit)}, the same as ${other} NO at ${price(String(1 - Number(this.limit)))}` : "At any price";
     const average = this.wouldClose ? `, at about ${price(String(total / this.wouldClose))} net` : "";
     const best = this.#levels.find(({ venue }) => this.#parts.some(([held]) => held === venue));
-    const first = best ? `The best on ${best.venue} needs a limit of ${price(best.limitToTake)}.` : "No venue where this is held is in contact and has a price.";
+    const first = best ? `The best on ${best.venue} needs a limit of ${price(best.limitToTake)}.` : "No venue where this is held can be traded and has a price.";
     const open = this.open ? ` That is less whatever the open orders to ${this.side} ${count(this.open)} would close.` : "";
     say(this.#label, `${worst} price to ${this.side} ${count(this.size)} YES, net of fees`);
-    say(this.#preview, `${first} ${at}, ${count(this.wouldClose)} of ${count(this.size)} would close${average}.${open}`);
+    say(this.#preview, noPreview || `${first} ${at}, ${count(this.wouldClose)} of ${count(this.size)} would close${average}.${open}`);
   }
 
   #taken() {

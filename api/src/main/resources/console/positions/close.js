@@ -1,7 +1,9 @@
 import { get, getPatiently, path, pause } from "../net/api.js";
 import { LIMIT_RULE } from "../trade/figures.js";
+import { contractState } from "../trade/words.js";
 import { ask, field, Retype } from "../ui/dialog.js";
-import { element, fill, say, tag } from "../ui/dom.js";
+import { byId, element, fill, say, tag } from "../ui/dom.js";
+import { describeKills, killsOfOrder } from "../ui/kills.js";
 import { markFresh, markStale } from "../ui/stale.js";
 import { limitsOf, requireNoCloseInDoubt, sendCloses } from "./close-orders.js";
 import { CloseSide, sum } from "./close-side.js";
@@ -22,12 +24,21 @@ export function askToClose(position, onSent, trader) {
   const [parts, fields] = [tag("p"), tag("div")];
   const warning = element("p.notice.warn", { role: "alert" });
   let book = { bids: [], asks: [], listings: [] };
+  /** @type {import("../net/types.js").Contract | undefined} unknown until the book is */
+  let life;
   let warned = false;
+
+  function noPreview() {
+    const kills = describeKills(killsOfOrder(contract, !trader));
+    if (kills) return `Nothing can close while the kill switch is on for ${kills}.`;
+    if (!life) return "The prices are not known yet, so there is no preview.";
+    return contractState(life) && `Nothing can close, because ${contract} is ${life.state}.`;
+  }
 
   function draw() {
     for (const side of both) {
       side.follow(position, book);
-      side.draw();
+      side.draw(noPreview());
       // A field that stays must not be moved, or it would lose the focus.
       if (!side.size) side.node.remove();
       else if (!side.node.parentNode) fields.append(side.node);
@@ -41,11 +52,12 @@ export function askToClose(position, onSent, trader) {
   }
 
   async function look(read = get) {
-    const [page, shown] = await Promise.all([
+    const [page, shown, described] = await Promise.all([
       trader ? read("/v1/admin/positions", { trader, contract }) : read("/v1/positions", { contract }),
       read(path`/v1/books/${contract}`, { depth: "100" }),
+      read(path`/v1/contracts/${contract}`),
     ]);
-    [position, book] = [page.positions[0] ?? { byVenue: {} }, shown];
+    [position, book, life] = [page.positions[0] ?? { byVenue: {} }, shown, described];
     draw();
   }
 
@@ -95,6 +107,7 @@ export function askToClose(position, onSent, trader) {
       // Another tab's close is not among this one's doubts.
       const others = asked.some(({ open }) => open > 0) ? " Other orders were open, and that leaves out what they trade." : "";
       const report = (await sendCloses(contract, orders, { sizeMax: allowed("orderSize"), trader, onRepeat }).finally(onSent)) + others;
+      say(byId("close-result"), `Last close, of ${trader ? `${trader}'s ` : ""}${contract}: ${report}`);
       await look(getPatiently).catch(() => {
         throw new Error(report);
       });

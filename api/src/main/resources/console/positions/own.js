@@ -1,13 +1,15 @@
 import { get } from "../net/api.js";
 import { Poll } from "../net/poll.js";
 import { button, byId, say, tag } from "../ui/dom.js";
-import { money, price } from "../ui/format.js";
+import { micros, money, price } from "../ui/format.js";
 import { redraw } from "../ui/redraw.js";
 import { table } from "../ui/table.js";
 import { askToClose } from "./close.js";
 import { PROFIT, signed, venueParts } from "./columns.js";
 
 /** @typedef {import("./columns.js").Position} Position */
+
+const NATURAL = new Intl.Collator("en", { numeric: true });
 
 /** Shows the trader's own positions, a page at a time. */
 export function startOwnPositions() {
@@ -44,7 +46,10 @@ export function startOwnPositions() {
       byId("more-positions").hidden = !cursor && !nextCursor;
       say(byId("more-positions"), nextCursor ? "Next page" : "First page");
       say(byId("retired-total"), `Realized in retired contracts: ${money(page.retired.realized)}`);
-      redraw(byId("own-positions-body"), table(columns, page.positions, "You have no positions.", (row) => row.contract));
+      const rows = page.positions.toSorted((a, b) => NATURAL.compare(a.contract, b.contract));
+      const list = table(columns, rows, "You have no positions.", (row) => row.contract);
+      if (rows.length > 0) list.append(totalOf(rows, columns, Boolean(cursor || nextCursor)));
+      redraw(byId("own-positions-body"), list);
     },
     neverAnswered: (why) => redraw(byId("own-positions-body"), tag("p.empty", `Not known: ${why}.`)),
   });
@@ -53,4 +58,13 @@ export function startOwnPositions() {
     poll.restart();
   });
   poll.restart();
+}
+
+/** @param {Position[]} rows @param {import("../ui/table.js").Column<Position>[]} columns @param {boolean} paged */
+function totalOf(rows, columns, paged) {
+  const sumOf = (/** @type {"unrealized" | "realized" | "fees"} */ name) => String(rows.reduce((all, row) => all + micros(row[name] ?? "0"), 0) / 1e6);
+  const total = /** @type {Position} */ ({ unrealized: sumOf("unrealized"), realized: sumOf("realized"), fees: sumOf("fees") });
+  const partial = rows.some(({ unrealized, realized }) => unrealized === null || realized === null);
+  const cells = columns.slice(1).map((column) => tag("td.number", PROFIT.includes(column) && column.cell(total)));
+  return tag("tfoot", tag("tr", tag("td", `Total${paged ? " of this page" : ""}${partial ? ", where known" : ""}`), ...cells));
 }

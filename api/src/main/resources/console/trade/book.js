@@ -2,6 +2,7 @@ import { BookStream } from "../net/book-stream.js";
 import { byId, element, fill, say, tag } from "../ui/dom.js";
 import { count, micros, price } from "../ui/format.js";
 import { holdUnderPointer } from "../ui/hold.js";
+import { isKilled } from "../ui/kills.js";
 import { state } from "../ui/table.js";
 import { venueClass, venueLabel, venueNames } from "../ui/venues.js";
 
@@ -32,8 +33,9 @@ export function startBook(ticket) {
   }
 
   /** @param {Book} next @param {string} reasonIfEmpty */
-  function show(next, reasonIfEmpty = "No venue shows a price for this contract.") {
-    book = next;
+  function show(next, reasonIfEmpty = "No venue shows a price that can be traded.") {
+    const [bids, asks] = [next.bids, next.asks].map((levels) => levels.filter(({ venue }) => !isKilled(venue)));
+    book = { ...next, bids, asks };
     waiting = undefined;
     whenEmpty = reasonIfEmpty;
     draw();
@@ -127,6 +129,7 @@ function top(venue, book) {
     const best = levels.find((level) => level.venue === venue);
     return tag(best && best === levels[0] ? "b" : "span.faint", price(best?.netPrice));
   });
-  const prices = haltedIn(book, venue) ? [state("bad", "Halted")] : [bid, " ", ask];
+  const stopped = isKilled(venue) ? "Killed" : haltedIn(book, venue) && "Halted";
+  const prices = stopped ? [state("bad", stopped)] : [bid, " ", ask];
   return tag("li", venueLabel(venue), tag("div", ...prices));
 }

@@ -8,6 +8,8 @@ export function startCancelAll(orders) {
   const open = tag("span");
   const recount = () => say(open, byId("blotter").classList.contains("stale") ? "an unknown number of open orders" : counted(orders.openCount, "open order"));
   orders.addEventListener("change", () => open.isConnected && recount());
+  // A page that has gone offline hears of no order, which is just when its count stops being true.
+  new MutationObserver(recount).observe(byId("blotter"), { attributeFilter: ["class"] });
   byId("cancel-all").addEventListener("click", () => {
     recount();
     ask({

@@ -11,3 +11,18 @@ export function describeKills(kills) {
   const more = kills.length > NAMED_MAX ? ` and ${kills.length - NAMED_MAX} more` : "";
   return sorted.slice(0, NAMED_MAX).map(describeKill).join(", ") + more;
 }
+
+/** Who is signed in, and the switches that they were last told of. @type {{name: string, kills: Kill[]}} */
+let me = { name: "", kills: [] };
+
+/** @param {typeof me} latest */
+export function noteKills(latest) {
+  me = latest;
+}
+
+/** @param {string} venue */
+export const isKilled = (venue) => me.kills.some(({ scope, name }) => scope === "venue" && name === venue);
+
+/** The switches that refuse an order. An operator's close passes its trader's. @param {string} contract @param {boolean} own */
+export const killsOfOrder = (contract, own) =>
+  me.kills.filter(({ scope, name }) => scope === "desk" || (scope === "contract" && name === contract) || (own && scope === "trader" && name === me.name));

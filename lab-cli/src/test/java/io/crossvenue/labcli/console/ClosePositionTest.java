@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.labcli.Terminal;
 import io.crossvenue.labcli.TestCluster;
+import java.time.Instant;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -30,12 +31,12 @@ class ClosePositionTest extends ConsoleFixture {
         assertThat(browser.texts("dialog").toString()).doesNotContain("birch");
 
         browser.type("dialog [name=sell]", "0.45", Keys.ENTER);
-        browser.sees("dialog .problem", "Nothing traded");
+        browser.sees("dialog .problem", "Nothing traded", "No venue showed more free size within the limit");
         browser.press("0.35");
         browser.sees("dialog", "30 of 100 would close");
         browser.press(Keys.ENTER);
 
-        browser.sees("dialog", "Closed 30 of 100", "to sell 70 YES");
+        browser.sees("dialog", "Closed 30 of 100", "Sold 30 at 0.38", "to sell 70 YES");
     }
 
     @Test
@@ -48,6 +49,7 @@ class ClosePositionTest extends ConsoleFixture {
         browser.click("dialog button[type=submit]");
 
         browser.seesNo("dialog");
+        browser.sees("#close-result", "C1", "Closed 100 of 100", "Sold 100 at 0.20");
         assertThat(savedOrders(1).at("/0/filled").asInt()).isEqualTo(100);
     }
 
@@ -136,6 +138,39 @@ class ClosePositionTest extends ConsoleFixture {
         browser.sees("dialog", "200 of 200 would close");
         browser.click(CONFIRM);
         browser.seesNo("dialog, #doubts p");
+    }
+
+    @Test
+    void whatCannotBeTradedIsNeitherPreviewedNorInTheBook() throws Exception {
+        terminal.ok("admin trader T6");
+        CLUSTER.setBook("alder", "C6", "0.40 500", "");
+        terminal.ok("admin adjust T6 C6 alder 100 0.40 --id six");
+        browser.signIn(url(0) + "/#positions", CLUSTER.info().operatorKey());
+        browser.click("#close-for");
+        browser.type("dialog [name=trader]", "T6");
+        browser.type("dialog [name=contract]", "C6", Keys.ENTER);
+        browser.sees("dialog", "100 of 100 would close");
+
+        terminal.ok("admin kill contract C6");
+        browser.sees("dialog", "Nothing can close while the kill switch is on for contract C6");
+        terminal.ok("admin unkill contract C6");
+        terminal.ok("admin kill venue alder");
+        try {
+            browser.sees("dialog", ", 0 of 100 would close");
+            operate(
+                    "PATCH",
+                    "/v1/admin/contracts/C6",
+                    Map.of("closesAt", Instant.now().toString()));
+            browser.sees("dialog", "Nothing can close, because C6 is closed");
+
+            CLUSTER.setBook("alder", "C7", "0.40 500", "");
+            openContract(1, CLUSTER.key(0), "C7");
+            browser.sees("#tops li", "alder", "Killed");
+            browser.seesNo("#bids tr");
+        } finally {
+            terminal.ok("admin unkill venue alder");
+        }
+        browser.sees("#bids tr", "alder", "0.4000");
     }
 
     private void open(int trader, String contract, String bids, String asks, String... parts) throws Exception {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.labcli.Terminal;
 import io.crossvenue.labcli.TestCluster;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -52,6 +53,35 @@ class PositionsPageTest extends ConsoleFixture {
         browser.click("#statement");
         browser.click("dialog button.primary");
         Browser.eventually(() -> assertThat(downloaded()).anyMatch(row -> row.startsWith("T2,C3,alder,0,2,30,30,")));
+    }
+
+    @Test
+    void positionsAreInNaturalOrderAndHaveATotal() {
+        for (String contract : List.of("C1", "C10", "C9")) {
+            operate(
+                    "POST",
+                    "/v1/admin/adjustments",
+                    Map.of(
+                            "id",
+                            "sorted-" + contract,
+                            "trader",
+                            "T5",
+                            "contract",
+                            contract,
+                            "venue",
+                            "alder",
+                            "size",
+                            1,
+                            "price",
+                            "0.40",
+                            "fee",
+                            "0.10"));
+        }
+
+        browser.signIn(url(0) + "/#positions", CLUSTER.key(5));
+
+        browser.sees("#own-positions tfoot", "Total, where known", "−$0.30 $0.30");
+        assertThat(browser.texts("#own-positions tbody td:first-child")).containsExactly("C1", "C9", "C10");
     }
 
     @Test

@@ -2,6 +2,7 @@ package io.crossvenue.labcli.console;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.openqa.selenium.Keys.ENTER;
 import static org.openqa.selenium.Keys.ESCAPE;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -178,6 +179,53 @@ class ShardDownTest extends ConsoleFixture {
     }
 
     @Test
+    void cancelAllGivesUpItsCountWhenThePageGoesStale() {
+        browser.signIn(url(SPECTATOR), CLUSTER.key(1));
+        browser.sees("#connection", "Live");
+        browser.click("#cancel-all");
+        browser.sees("dialog", "0 open orders");
+
+        kill(1);
+
+        browser.sees("dialog", "an unknown number of open orders");
+    }
+
+    @Test
+    void aPositionOnASoundShardCloses() {
+        String contract = contractOnShard0();
+        offer("alder", contract, "0.40 500", "");
+        operate(
+                "POST",
+                "/v1/admin/adjustments",
+                Map.of(
+                        "id",
+                        "held",
+                        "trader",
+                        "T2",
+                        "contract",
+                        contract,
+                        "venue",
+                        "alder",
+                        "size",
+                        100,
+                        "price",
+                        "0.40"));
+        browser.signIn(url(SPECTATOR) + "/#positions", CLUSTER.key(2));
+        browser.sees("#own-positions tbody tr", contract);
+        kill(1);
+        browser.sees("#connection", "No leader");
+
+        browser.click("#own-positions tbody button");
+        browser.sees("dialog", "100 of 100 would close");
+        browser.type("dialog [name=sell]", "0.35", ENTER);
+
+        browser.sees("#close-result", "Closed 100 of 100");
+        JsonNode page = CLUSTER.call(SPECTATOR, "GET", "/v1/positions?contract=" + contract, CLUSTER.key(2), null);
+        assertThat(page.get("retired").isNull()).isTrue();
+        assertThat(page.get("streamCursor").isNull()).isTrue();
+    }
+
+    @Test
     void aStreamThatHasHadOnlyHeartbeatsMissesNoOrderWhenItReconnects() {
         kill(1);
         browser.signIn(url(SPECTATOR), CLUSTER.key(0));
@@ -192,11 +240,7 @@ class ShardDownTest extends ConsoleFixture {
         Browser.eventually(() -> assertThat(browser.texts("body[data-heard]")).isNotEmpty());
         reconnect("class { close() {} }");
 
-        String contract = IntStream.range(0, 20)
-                .mapToObj(n -> "C" + n)
-                .filter(name -> OrderIds.shardOfContract(name, 2) == 0)
-                .findFirst()
-                .orElseThrow();
+        String contract = contractOnShard0();
         String order = "/v1/orders/" + rest(CLUSTER.key(0), contract);
         CLUSTER.call(0, "DELETE", order, CLUSTER.key(0), null);
         Browser.eventually(() -> assertThat(CLUSTER.call(SPECTATOR, "GET", order, CLUSTER.key(0), null)
@@ -216,6 +260,14 @@ class ShardDownTest extends ConsoleFixture {
         browser.run("window.RealSocket ??= WebSocket; window.WebSocket = " + socketClass + ";"
                 + "return import(new URL('net/routers.js', document.querySelector('script[type=module]').src))"
                 + ".then(({routers}) => routers.dispatchEvent(new Event('moved')));");
+    }
+
+    private static String contractOnShard0() {
+        return IntStream.range(0, 20)
+                .mapToObj(n -> "C" + n)
+                .filter(name -> OrderIds.shardOfContract(name, 2) == 0)
+                .findFirst()
+                .orElseThrow();
     }
 
     private void kill(int... routers) {
