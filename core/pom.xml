@@ -9,4 +9,10 @@
   </parent>
   <artifactId>crossvenue-core</artifactId>
   <description>Routing rules and the ledger, with no I/O, threads or clock.</description>
+  <dependencies>
+    <dependency>
+      <groupId>org.agrona</groupId>
+      <artifactId>agrona</artifactId>
+    </dependency>
+  </dependencies>
 </project>

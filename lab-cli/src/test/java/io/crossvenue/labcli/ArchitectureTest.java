@@ -139,6 +139,7 @@ class ArchitectureTest {
                         "java.util.function",
                         "java.util.stream",
                         "java.util.regex",
+                        "org.agrona.collections",
                         "org.jspecify..")
                 .check(CODE);
         noClasses()

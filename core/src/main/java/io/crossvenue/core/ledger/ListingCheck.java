@@ -4,7 +4,7 @@ import java.util.List;
 
 /**
  * What leaders found when they compared a contract's listings. It is stored, and names each listing by its
- * {@link LastMarket#mark}.
+ * {@link io.crossvenue.core.order.Listing#mark}.
  *
  * @param agreed the listings whose prices have been in line with the others'
  * @param crossed the pairs that were far apart, and stayed so

@@ -1,0 +1,41 @@
+package io.crossvenue.core.lead.liquidity;
+
+import io.crossvenue.core.desk.ListingRules;
+import io.crossvenue.core.gateway.Availability;
+import io.crossvenue.core.gateway.Gateway;
+import io.crossvenue.core.market.Book;
+import io.crossvenue.core.market.OwnBook;
+import org.jspecify.annotations.Nullable;
+
+/** What {@link Liquidity} has worked out about one book, in one place so that a plan finds all of it with one load. */
+final class KnownBook {
+    final Book book;
+
+    @Nullable
+    OwnBook own;
+
+    @Nullable
+    Gateway gateway;
+
+    /** They hold while the desk's stamp and the book's version are these. */
+    @Nullable
+    ListingRules rules;
+
+    int rulesStamp;
+    int rulesVersion;
+
+    Availability availability = Availability.AWAY;
+    long availabilityLook;
+
+    /** Whether the book's size counts for that taker. */
+    boolean counts;
+
+    @Nullable
+    Object countsFor;
+
+    long countsLook;
+
+    KnownBook(Book book) {
+        this.book = book;
+    }
+}
