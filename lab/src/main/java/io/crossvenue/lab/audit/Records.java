@@ -51,7 +51,13 @@ final class Records {
 
     void readFaults(Path file) throws IOException {
         if (Files.exists(file)) {
-            read(file, run.outages::read);
+            read(file, fields -> {
+                if (fields.text("event").equals("venueStalled")) {
+                    run.venue(fields.text("venue")).stalled(fields.whole("from", 0), fields.whole("t", 0));
+                } else {
+                    run.outages.read(fields);
+                }
+            });
         }
     }
 

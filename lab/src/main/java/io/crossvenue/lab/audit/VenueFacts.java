@@ -137,6 +137,12 @@ final class VenueFacts {
         }
     }
 
+    /** The simulator has stalled it. That counts as a stall in its own record does. */
+    void stalled(long from, long until) {
+        upset(from);
+        wasAway(from, until);
+    }
+
     void upset(long t) {
         firstUpsetAt = Math.min(firstUpsetAt, t);
         unsteady.add(t, t + RETURN_MICROS);

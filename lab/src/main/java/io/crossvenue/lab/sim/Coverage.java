@@ -34,6 +34,7 @@ public final class Coverage {
             Trouble.class,
             RareFaults.Upheaval.class,
             SickDisks.Role.class,
+            ClockStalls.Happening.class,
             CoarserStep.Happening.class,
             Growth.Happening.class,
             CrashInAMove.Happening.class,

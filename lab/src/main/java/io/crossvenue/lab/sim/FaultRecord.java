@@ -33,6 +33,7 @@ import java.util.stream.Stream;
  *       and linked, leaving out a router in its {@link Displacement}; or it had a slow clock, and no majority of right ones.
  *   <li>{@code mostWereSlow}: by now, as many clocks have been slow as make a shard's majority.
  *   <li>{@code heldUp}: {@code venue, from}. Until now, some router was paused or cut off from the venue.
+ *   <li>{@code venueStalled}: {@code venue, from}. Until now, the venue's process stood still, which its own record cannot show.
  *   <li>{@code stranded}: {@code trader, from}. Until now, the trader was on a router in its {@link Displacement}, and some
  *       shard had no majority, so that no other router was ready.
  *   <li>{@code stored}: {@code orderId}. An order of a trader who was once stranded first reached an archive.
@@ -117,6 +118,11 @@ final class FaultRecord {
             line("killSwitch", lookedAt);
         }
         lookedAt = now;
+    }
+
+    void venueStalls(String venue, long forNs) {
+        long now = world.wallMicros();
+        line("venueStalled", now + forNs / 1_000).put("venue", venue).put("from", now);
     }
 
     void traderDialled(String trader, SimRouter router) {

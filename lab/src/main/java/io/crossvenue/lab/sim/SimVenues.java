@@ -87,6 +87,10 @@ final class SimVenues {
         return machines;
     }
 
+    VirtualHost process(String name) {
+        return Objects.requireNonNull(venues.get(name)).host;
+    }
+
     int restingAt(String name) {
         return Objects.requireNonNull(venues.get(name)).venue.stats().restingChildren();
     }

@@ -204,6 +204,7 @@ public final class Simulation {
             rareFaults.start();
             money.start();
             new SickDisks(world, cluster, scenario, story::add).perhapsStrike();
+            new ClockStalls(world, cluster, faults, scenario, story::add).perhapsStrike();
             new CoarserStep(world, desk, cluster, scenario).perhapsEdit();
             restore.perhapsBackUp(scenario);
             cluster.growth.perhapsGrow(scenario.endMicros() * 1_000);

@@ -21,6 +21,7 @@ final class Campaigns {
     /** These make fewer orders trade, or keep a shard down through the other faults, so their seeds come on top too. */
     static boolean drawsASpecialCase(long seed) {
         return SickDisks.isDrawnBy(seed)
+                || ClockStalls.isDrawnBy(seed)
                 || Stream.of(
                                 Hardships.Kind.CLOSES_AMONG_MIXED_STEPS,
                                 Hardships.Kind.MANY_CHILDREN,
