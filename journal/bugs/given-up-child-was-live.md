@@ -22,4 +22,4 @@ A fence, a list that lacks the child, and a child that is marked absent free no 
 **Fix.** `VenueClock.atOneInstant` holds the venue's clock while it handles one message, or matches one order of another firm. Its record uses the same reading.
 The clock is not held for a whole turn of the thread, since a message that waits behind a stall must still miss its deadline.
 
-**Tests.** `StalledVenueTest` stalls the venue before each reading of its clock in turn. Its three tests failed before the fix.
+**Tests.** `StalledVenueTest` stalls the venue before each reading of its clock in turn. Its three tests failed before the fix. Campaigns now [stall venues and routers at their clocks](../clock-stalls.md) too.
