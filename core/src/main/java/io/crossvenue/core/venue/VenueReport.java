@@ -65,7 +65,7 @@ public sealed interface VenueReport {
         }
     }
 
-    /** The venue has carried out a {@link VenueConnection#reduce}. The child can never fill more than this in all. */
+    /** The child can never fill more than this in all. If that is less than a {@link VenueConnection#reduce} asked for, somebody else did it, and its order ends. */
     record Reduced(String childId, long atMicros, long size) implements VenueReport {}
 
     /**

@@ -134,8 +134,10 @@ public final class KalshiOrderSession implements OrderSession {
             order.put("expiration_time", AccountReads.seconds(child.expireMicros()));
         }
         groups.join(child, order);
-        children.of(child.childId()).searchFromMicros = stream.venueMicros() - CLOCK_MARGIN_MICROS;
-        children.of(child.childId()).sentHere = true;
+        KnownChildren.Known known = children.of(child.childId());
+        known.searchFromMicros = stream.venueMicros() - CLOCK_MARGIN_MICROS;
+        known.sentHere = true;
+        known.size = child.sizeHundredths();
         writes.sendWithin(
                 writeWithinNs,
                 HttpMethod.POST,
@@ -170,9 +172,11 @@ public final class KalshiOrderSession implements OrderSession {
     private void cancelAnswered(KnownChildren.Known child, RestAnswer answer) {
         child.cancelsUnanswered--;
         // Kalshi has been known to answer with another order's figures.
-        child.removedHere |= answer.ok()
+        if (answer.ok()
                 && answer.body().path("order_id").asText("").equals(child.orderId)
-                && answer.body().path("reduced_by").asDouble() > 0;
+                && answer.body().has("reduced_by")) {
+            child.removedHere += KalshiJson.size(answer.body(), "reduced_by");
+        }
         if (child.heldEnd != null) {
             reportHeldEnd(child);
         } else if (!answer.ok()) {
@@ -197,6 +201,7 @@ public final class KalshiOrderSession implements OrderSession {
             account.loop().schedule(OrderNews.PROOF_AWAITED_NS, () -> reportHeldEnd(child));
         } else {
             long atMicros = order.updatedMicros() == 0 ? stream.venueMicros() : order.updatedMicros();
+            news.reportIfSmaller(order, atMicros, router);
             router.report(news.found(order, atMicros, 0, atMicros));
         }
     }

@@ -37,8 +37,11 @@ final class KnownChildren {
         boolean sentHere;
         int cancelsUnanswered;
 
-        /** Kalshi's answer to one of this session's cancels has shown that it removed the child. */
-        boolean removedHere;
+        /** Its whole size, as the router last gave it or was told it; 0 if neither has happened. */
+        long size;
+
+        /** The size that Kalshi's answer to one of this session's cancels has shown it to remove; else 0. */
+        long removedHere;
 
         /** The stream's word that it was cancelled, if that has overtaken the answer to a cancel. */
         @Nullable

@@ -1,6 +1,7 @@
 package io.crossvenue.venuekalshi.orders;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.crossvenue.adapter.OrderSession;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Execution;
@@ -59,13 +60,13 @@ final class OrderNews {
     }
 
     private String reason(KalshiOrder order) {
-        return order.unexplained() && learn(order).removedHere ? VenueReport.Found.REQUESTED : order.reason();
+        return order.unexplained() && learn(order).removedHere > 0 ? VenueReport.Found.REQUESTED : order.reason();
     }
 
     /** Whether the answer to a cancel may yet prove that this session removed the order. The router must not hear of its end until then. */
     boolean proofAwaited(KalshiOrder order) {
         KnownChildren.Known child = learn(order);
-        if (!order.unexplained() || child.removedHere || child.cancelsUnanswered == 0) {
+        if (!order.unexplained() || child.removedHere > 0 || child.cancelsUnanswered == 0) {
             return false;
         }
         child.proofDueNs = Objects.requireNonNullElse(child.proofDueNs, loop.nowNs() + PROOF_AWAITED_NS);
@@ -81,6 +82,17 @@ final class OrderNews {
                 proofAwaited(order) ? ListedChild.CAUSE_AWAITED : reason(order),
                 order.filled(),
                 order.state() == ChildState.CANCELLED ? 0 : order.filled() + order.left());
+    }
+
+    /** Tells the router if somebody has made the order smaller at Kalshi. It must hear that before it hears of the order's end. */
+    void reportIfSmaller(KalshiOrder order, long atMicros, OrderSession.Listener router) {
+        KnownChildren.Known child = learn(order);
+        boolean cancelled = order.state() == ChildState.CANCELLED;
+        long size = order.filled() + (cancelled ? child.removedHere : order.left());
+        if ((!cancelled || child.removedHere > 0) && (child.size == 0 || size < child.size)) {
+            child.size = size;
+            router.report(new VenueReport.Reduced(child.childId, atMicros, size));
+        }
     }
 
     VenueReport.Found found(KalshiOrder order, long atMicros, long queryId, long asOfMicros) {

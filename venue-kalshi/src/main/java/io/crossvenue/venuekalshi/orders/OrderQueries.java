@@ -56,6 +56,7 @@ final class OrderQueries {
 
     void ask(VenueOrder child, long madeMicros, long queryId, long afterSize) {
         KnownChildren.Known known = madeAt(child, madeMicros);
+        known.size = child.sizeHundredths();
         // Reads may be failing too, and this session would have heard of its own child by now.
         if (known.sentHere
                 && known.orderId == null
@@ -128,6 +129,7 @@ final class OrderQueries {
         if (news.proofAwaited(order)) {
             unclear(child, VenueReport.Trouble.NONE);
         } else {
+            news.reportIfSmaller(order, reads.nowMicros(), router);
             report(news.found(order, reads.nowMicros(), queryId, asOfMicros), fills);
         }
     }

@@ -1,0 +1,69 @@
+package io.crossvenue.lab.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossvenue.core.order.Amendment;
+import io.crossvenue.core.order.OrderRef;
+import io.crossvenue.core.order.Stop;
+import io.crossvenue.venue.config.OtherOrders;
+import java.math.BigDecimal;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+
+/** Rules that Kalshi publishes and the simulated venue lacks. Each is added by rewriting the venue's answers. */
+class KalshiRulesTest {
+    private final Routers routers = Routers.onKalshi(1);
+    private UnaryOperator<String> rewrite = UnaryOperator.identity();
+
+    /** The venue fills all 100. Its answers say that the child had been decreased to 40, and that those filled. */
+    @Test
+    void aChildThatIsReducedByHandAndThenFillsEndsOnlyItsOrder() {
+        connect(routers, Map.of());
+        routers.rest("resting");
+        routers.runFor(1_000);
+
+        rewrite = answer -> answer.replace("count_fp\":\"100.00", "count_fp\":\"40.00");
+        show(List.of(), List.of(level("0.01")));
+        routers.runFor(3_000);
+        rewrite = UnaryOperator.identity();
+
+        assertThat(routers.order("resting").stop()).isEqualTo(Stop.OPERATOR);
+        assertThat(routers.order("resting").filled()).isEqualTo(40_00);
+        routers.offerAt("0.40");
+        routers.runFor(100);
+        assertThat(routers.trade("next", 10).filled()).isEqualTo(10_00);
+    }
+
+    @Test
+    void aReductionThatOnlyTheAnswerToACancelShowsEndsItsOrder() {
+        connect(routers, Map.of());
+        routers.rest("resting");
+        rewrite = answer -> answer.replace("reduced_by\":\"100.00", "reduced_by\":\"40.00");
+
+        OrderRef order = new OrderRef.ByKey(Routers.key("resting"));
+        var unused = routers.send(front -> front.amend(Routers.ANN, order, new Amendment("lower", 0, 3_900)));
+        routers.runFor(3_000);
+
+        assertThat(routers.order("resting").stop()).isEqualTo(Stop.OPERATOR);
+        assertThat(routers.childrenAtVenue()).isOne();
+    }
+
+    private void connect(Routers cluster, Map<String, ?> settings) {
+        KalshiFront.rewriteAnswers(cluster, answer -> rewrite.apply(answer));
+        Map<String, Object> all = new HashMap<>(settings);
+        all.put("protocol", "kalshi");
+        cluster.restartVenueWith(all);
+        cluster.runFor(10_000);
+    }
+
+    private void show(List<OtherOrders.Order> bids, List<OtherOrders.Order> asks) {
+        routers.venue.loop().execute(() -> routers.venue.setBook("C0", new OtherOrders(bids, asks)));
+    }
+
+    private static OtherOrders.Order level(String price) {
+        return new OtherOrders.Order(new BigDecimal(price), 1_000);
+    }
+}
