@@ -159,6 +159,21 @@ class KalshiFeedTest implements FeedSession.Listener {
         assertThat(states).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aStatusThatListsNoExchangeShardsSpeaksOnlyForTheFirst(int paused) {
+        symbols = first(2);
+        open();
+        play(new VenueEvent.Halt(null, paused));
+        world.runFor(Duration.ofSeconds(3));
+
+        rewrite = answer -> answer.replace("exchange_index_statuses", "other");
+        world.runFor(Duration.ofSeconds(3));
+
+        assertThat(halts).isEmpty();
+        assertThat(states).isEqualTo(Map.of(paused, SymbolState.PAUSED, 1 - paused, SymbolState.OPEN));
+    }
+
     /** Each mistake is in C0's part of an answer, which is the first. */
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """

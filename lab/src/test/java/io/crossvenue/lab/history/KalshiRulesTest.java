@@ -2,6 +2,8 @@ package io.crossvenue.lab.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.core.order.Stop;
@@ -12,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rules that Kalshi publishes and the simulated venue lacks. Each is added by rewriting the venue's answers. */
 class KalshiRulesTest {
@@ -49,6 +53,27 @@ class KalshiRulesTest {
 
         assertThat(routers.order("resting").stop()).isEqualTo(Stop.OPERATOR);
         assertThat(routers.childrenAtVenue()).isOne();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aBidMovesToAnotherVenuesOfferOnlyInAPauseThatTakesCancels(boolean takesCancels) {
+        Routers two = Routers.onKalshi(1, Map.of("protocol", "kalshi"), "birch");
+        Kill birch = new Kill(Kill.Scope.VENUE, "birch");
+        two.startBirch();
+        connect(two, Map.of());
+        two.ask(front -> front.change("ops", new DeskChange.SetKill(birch, true)));
+        two.rest("resting");
+        two.ask(front -> front.change("ops", new DeskChange.SetKill(birch, false)));
+        rewrite = answer -> answer.replace("trading_active\":true", "trading_active\":false")
+                .replace("exchange_active\":true", "exchange_active\":" + takesCancels);
+        two.runFor(3_000);
+        assertThat(two.liveAtVenue()).isOne();
+
+        PlainVenues.offer(two.birch, "C0", "0.35");
+        two.runFor(3_000);
+
+        assertThat(two.order("resting").filled()).isEqualTo(takesCancels ? 100_00 : 0);
     }
 
     private void connect(Routers cluster, Map<String, ?> settings) {

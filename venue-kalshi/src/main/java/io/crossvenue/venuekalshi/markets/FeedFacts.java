@@ -1,6 +1,7 @@
 package io.crossvenue.venuekalshi.markets;
 
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -8,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 public final class FeedFacts {
     private final Map<String, Integer> exchanges = new ConcurrentHashMap<>();
     private volatile boolean partlyPaused;
+    private volatile Set<Integer> takingOnlyCancels = Set.of();
 
     /** The exchange shard that trades the market. An order must name it to join an order group. */
     public @Nullable Integer exchangeOf(String ticker) {
@@ -19,8 +21,14 @@ public final class FeedFacts {
         return partlyPaused;
     }
 
-    void partlyPaused(boolean now) {
-        partlyPaused = now;
+    /** Whether that exchange shard is in a pause of trading, such as the weekly one. */
+    public boolean takesOnlyCancels(int exchange) {
+        return takingOnlyCancels.contains(exchange);
+    }
+
+    void learn(ExchangePauses pauses) {
+        partlyPaused = !pauses.some().isEmpty();
+        takingOnlyCancels = pauses.takingCancels();
     }
 
     /** A market can open again. */

@@ -170,7 +170,7 @@ public final class KalshiFeed implements FeedSession {
 
     private void showPauses() {
         Set<Integer> paused = pauses.some();
-        facts.partlyPaused(!paused.isEmpty());
+        facts.learn(pauses);
         if (!paused.equals(pausedExchanges)) {
             pausedExchanges = paused;
             inTurn.stream().filter(MarketBook::described).forEach(this::show);
@@ -251,6 +251,7 @@ public final class KalshiFeed implements FeedSession {
         KalshiMarket market = book.news.current(stream.venueMicros());
         if (market != null) {
             facts.learn(market);
+            pauses.exists(market.exchangeOrFirst());
         }
         book.describe(market == null ? null : market.unlessOn(pausedExchanges));
         return market;

@@ -151,6 +151,11 @@ public final class KalshiOrderSession implements OrderSession {
         cancel(children.of(childId), symbol);
     }
 
+    @Override
+    public boolean takesCancelsInHalt(String symbol) {
+        return facts.takesOnlyCancels(exchangeOf(symbol));
+    }
+
     /** A cancel's answer does not give the order's total, so the child's end comes from the stream or from a query.
      * A cancel reads nothing itself: the router's next list or query, which its limits count, brings the id. */
     private void cancel(KnownChildren.Known child, String ticker) {

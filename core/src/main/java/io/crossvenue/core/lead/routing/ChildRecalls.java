@@ -225,7 +225,9 @@ public record ChildRecalls(
 
     private boolean answers(Order order, Child child) {
         Book book = liquidity.bookOf(order, child);
-        return book != null && !book.halted() && liquidity.gateway(child).answers();
+        return book != null
+                && (!book.halted() || liquidity.gateway(child).takesCancelsInHalt(book.listing().symbol()))
+                && liquidity.gateway(child).answers();
     }
 
     private static boolean rests(Child child) {
