@@ -174,6 +174,26 @@ class KalshiFeedTest implements FeedSession.Listener {
         assertThat(states).isEqualTo(Map.of(paused, SymbolState.PAUSED, 1 - paused, SymbolState.OPEN));
     }
 
+    /** A turn through all the markets takes 30 s. Reads show the change 2 s late, as cached ones would. */
+    @ParameterizedTest
+    @CsvSource({"open_time, initialized, active, UNLISTED, UNLISTED, OPEN", "close_time, active, closed, OPEN, PAUSED, CLOSED"})
+    void aScheduledOpenOrCloseIsSeenWithoutWaitingForTheMarketsTurn(
+            String field, String was, String becomes, SymbolState before, SymbolState meanwhile, SymbolState after) {
+        long atMicros = world.wallMicros() + 15_000_000;
+        rewrite = answer -> answer.replaceFirst(
+                "(\"ticker\":\"C2500\".*?\"status\":\")active(.*?\"" + field + "\":\")[^\"]*",
+                "$1" + (world.wallMicros() < atMicros + 2_000_000 ? was : becomes) + "$2" + KalshiJson.timeText(atMicros));
+        symbols = first(MARKETS);
+        open();
+
+        world.runFor(Duration.ofNanos((atMicros - 100_000 - world.wallMicros()) * 1_000));
+        assertThat(states).containsEntry(2_500, before);
+        world.runFor(Duration.ofMillis(1_500));
+        assertThat(states).containsEntry(2_500, meanwhile);
+        world.runFor(Duration.ofSeconds(2));
+        assertThat(states).containsEntry(2_500, after);
+    }
+
     /** Each mistake is in C0's part of an answer, which is the first. */
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """

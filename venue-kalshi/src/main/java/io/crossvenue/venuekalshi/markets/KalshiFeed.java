@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Kalshi's books, from its WebSocket, and its markets' states, from REST. The stream shows an unknown market as an empty book,
  * and says nothing when one opens or closes on schedule. So each market is read when it is subscribed to, after each event
- * about it, and in its turn.
+ * about it, after its scheduled open or close, and in its turn.
  */
 public final class KalshiFeed implements FeedSession {
     private static final String BOOKS = "orderbook_delta";
@@ -134,6 +134,7 @@ public final class KalshiFeed implements FeedSession {
             stream.close("it sent no snapshot of its books");
             return;
         }
+        followSchedules();
         sparingPollsLeft = Math.max(0, sparingPollsLeft - 1);
         if (halted || sparingPollsLeft % SPARING_POLLS_PER_READ == 0) {
             readRoutinely();
@@ -141,6 +142,19 @@ public final class KalshiFeed implements FeedSession {
             readAwaitedMarkets();
         }
         loop.schedule(POLL_NS, this::poll);
+    }
+
+    /** Markets that are past their open or close take the place of the routine read, so thousands at once cost no more reads. */
+    private void followSchedules() {
+        long venueMicros = stream.venueMicros();
+        for (MarketBook book : inTurn) {
+            if (book.described() && book.news.overdue(venueMicros)) {
+                show(book);
+                if (toRead.size() < TICKERS_PER_READ) {
+                    needsReading(book);
+                }
+            }
+        }
     }
 
     private void spareIfOverLimit(RestAnswer answer) {
@@ -221,16 +235,13 @@ public final class KalshiFeed implements FeedSession {
     }
 
     private void describe(List<MarketBook> batch, JsonNode listed) {
-        Map<String, KalshiMarket> markets = new HashMap<>();
-        for (JsonNode each : listed) {
-            KalshiMarket market = KalshiMarket.of(each);
-            markets.put(market.ticker(), market);
-        }
+        Map<String, JsonNode> markets = new HashMap<>();
+        listed.forEach(each -> markets.put(each.path("ticker").asText(""), each));
         // Without this, the prices of offers are those of NO.
         ObjectNode subscription = KalshiJson.object().put("use_yes_price", true);
         ArrayNode added = subscription.putArray("market_tickers");
         for (MarketBook book : batch) {
-            book.news.read(markets.get(book.ticker), loop.nowNs());
+            book.news.read(markets.get(book.ticker), loop.nowNs(), stream.venueMicros());
             toRead.remove(book);
             routine.remove(book);
             KalshiMarket market = show(book);

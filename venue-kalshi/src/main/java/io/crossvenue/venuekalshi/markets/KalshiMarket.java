@@ -51,6 +51,15 @@ public record KalshiMarket(
                                 : null));
     }
 
+    /** When it is to open or, if it has, to close. It is 0 if neither is to come. */
+    static long nextChangeMicros(JsonNode json) {
+        return Malformed.or(0L, json.path("ticker").asText(""), () -> switch (json.path("status").asText("")) {
+            case "initialized" -> KalshiJson.time(json, "open_time");
+            case "active", "inactive" -> KalshiJson.time(json, "close_time");
+            default -> 0L;
+        });
+    }
+
     KalshiMarket unlessOn(Set<Integer> pausedExchanges) {
         return pausedExchanges.contains(exchangeOrFirst()) ? paused() : this;
     }
@@ -83,7 +92,7 @@ public record KalshiMarket(
         };
     }
 
-    private KalshiMarket paused() {
+    KalshiMarket paused() {
         return state == FeedSession.SymbolState.OPEN ? with(FeedSession.SymbolState.PAUSED, null) : this;
     }
 

@@ -24,6 +24,9 @@ final class MarketNews {
 
     private @Nullable KalshiMarket lastRead;
 
+    /** When the market, as last read, is to open or close, on the venue's clock. The stream says nothing then. */
+    private long scheduledMicros = Long.MAX_VALUE;
+
     private record Heard(JsonNode event, long atNs) {}
 
     /** Kalshi documents two ways to say so. */
@@ -43,21 +46,29 @@ final class MarketNews {
     }
 
     /** A result stands for as long as reads show the market as not yet closed. */
-    void read(@Nullable KalshiMarket market, long nowNs) {
+    void read(@Nullable JsonNode json, long nowNs, long venueMicros) {
+        KalshiMarket market = json == null ? null : KalshiMarket.of(json);
         lastRead = market;
+        long atMicros = json == null ? 0 : KalshiMarket.nextChangeMicros(json);
+        scheduledMicros = atMicros > venueMicros - READS_TRAIL_NS / 1_000 ? atMicros : Long.MAX_VALUE;
         boolean closed = market != null && market.hasClosed();
         events.entrySet()
                 .removeIf(each -> nowNs - each.getValue().atNs >= READS_TRAIL_NS
                         && (closed || !each.getKey().equals("determined")));
     }
 
-    /** Null if no read has shown the market. */
+    /** Whether its scheduled open or close has passed, and no read has shown that yet. */
+    boolean overdue(long venueMicros) {
+        return venueMicros >= scheduledMicros;
+    }
+
+    /** Null if no read has shown the market. One that is past its close is only paused, since the close may have been put off. */
     @Nullable
     KalshiMarket current(long venueMicros) {
         KalshiMarket market = lastRead;
         for (Heard heard : events.values()) {
             market = market == null ? null : market.after(heard.event, venueMicros);
         }
-        return market;
+        return market != null && overdue(venueMicros) ? market.paused() : market;
     }
 }
