@@ -12,9 +12,11 @@ import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rules that Kalshi publishes and the simulated venue lacks. Each is added by rewriting the venue's answers. */
@@ -74,6 +76,41 @@ class KalshiRulesTest {
         two.runFor(3_000);
 
         assertThat(two.order("resting").filled()).isEqualTo(takesCancels ? 100_00 : 0);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"404, 4", "503, 24"})
+    void groupsThatCannotBeMadeAreThenAskedForOnlyByAChild(int status, int requestsMax) {
+        AtomicInteger requests = new AtomicInteger();
+        rewrite = answer -> answer.contains("{\"order_group_id\"") && requests.incrementAndGet() > 0
+                ? answer.replaceFirst("HTTP/1.1 201", "HTTP/1.1 " + status)
+                        .replace("{\"order_group_id\"", "{\"code\":\"insufficient_shard_balance\",\"other\"")
+                : answer;
+        connect(routers, Map.of());
+        routers.runFor(60_000);
+        assertThat(requests.get()).isBetween(1, requestsMax);
+
+        rewrite = UnaryOperator.identity();
+        routers.offerAt("0.40");
+        routers.runFor(100);
+        assertThat(routers.trade("funded", 10).filled()).isEqualTo(10_00);
+    }
+
+    @Test
+    void aRequestIsNotRepeatedBeforeItsRetryAfterAndOthersGoOn() {
+        connect(routers, Map.of());
+        routers.offerAt("0.40");
+        AtomicInteger reads = new AtomicInteger();
+        rewrite = answer -> answer.contains("balance_dollars") && reads.incrementAndGet() == 1
+                ? answer.replaceFirst("HTTP/1.1 200 OK", "HTTP/1.1 429 No\r\nRetry-After: 20")
+                : answer;
+        routers.await(() -> reads.get() == 1);
+
+        assertThat(routers.trade("meanwhile", 10).filled()).isEqualTo(10_00);
+        routers.runFor(19_000);
+        assertThat(reads).hasValue(1);
+        routers.runFor(5_000);
+        assertThat(reads).hasValueGreaterThan(1);
     }
 
     private void connect(Routers cluster, Map<String, ?> settings) {

@@ -11,6 +11,9 @@ public record RestAnswer(int status, JsonNode body) {
     /** The request left, and its connection closed or its time ran out. */
     static final RestAnswer UNANSWERED = new RestAnswer(0, MissingNode.getInstance());
 
+    /** The request was not written, since the answer to the last like it had asked for a wait. */
+    static final RestAnswer TOO_SOON = new RestAnswer(429, MissingNode.getInstance());
+
     public boolean ok() {
         return status / 100 == 2;
     }

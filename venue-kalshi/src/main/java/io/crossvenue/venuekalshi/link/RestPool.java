@@ -21,8 +21,10 @@ import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -42,6 +44,8 @@ public final class RestPool {
     /** A server may close an idle connection just as an order is written to it, so this end closes it well before. */
     private static final long IDLE_MAX_NS = 20_000 * Time.MILLIS;
 
+    private static final long RETRY_AFTER_MAX_SEC = 60;
+
     private final KalshiAccount account;
     private final Loop loop;
     private final Address host;
@@ -49,6 +53,10 @@ public final class RestPool {
     private final Set<Lane> lanes = new LinkedHashSet<>();
     private final Deque<Lane> idle = new ArrayDeque<>();
     private final Deque<Request> waiting = new ArrayDeque<>();
+
+    /** By method and path, until when a {@code Retry-After} holds such requests back. One about a list must not stop cancels. */
+    private final Map<String, Long> retryFromNs = new HashMap<>();
+
     private int spares;
     private int dialling;
     private long dialFromNs;
@@ -104,7 +112,9 @@ public final class RestPool {
     }
 
     private void send(Request request) {
-        if (waiting.size() == WAITING_MAX) {
+        if (!retryFromNs.isEmpty() && retryFromNs.containsKey(request.kind())) {
+            loop.execute(() -> answer(request, RestAnswer.TOO_SOON));
+        } else if (waiting.size() == WAITING_MAX) {
             loop.execute(() -> answer(request, RestAnswer.UNSENT));
         } else if (!closed) {
             waiting.add(request);
@@ -112,6 +122,17 @@ public final class RestPool {
             if (!waiting.isEmpty()) {
                 loop.schedule(request.waitNs, this::pump);
             }
+        }
+    }
+
+    /** Kalshi gives whole seconds. */
+    private void obeyRetryAfter(Request request, FullHttpResponse response) {
+        long seconds = Math.min(response.headers().getInt(HttpHeaderNames.RETRY_AFTER, 0), RETRY_AFTER_MAX_SEC);
+        if (seconds > 0) {
+            long waitNs = seconds * 1_000 * Time.MILLIS;
+            Long fromNs = loop.nowNs() + waitNs;
+            retryFromNs.put(request.kind(), fromNs);
+            loop.schedule(waitNs, () -> retryFromNs.remove(request.kind(), fromNs));
         }
     }
 
@@ -181,6 +202,10 @@ public final class RestPool {
             this.waitNs = waitNs;
             this.then = then;
         }
+
+        String kind() {
+            return method + " " + uri.split("\\?", 2)[0];
+        }
     }
 
     /** One connection. */
@@ -228,6 +253,7 @@ public final class RestPool {
                 end("the server has finished with it");
             }
             if (request != null) {
+                obeyRetryAfter(request, (FullHttpResponse) message);
                 answer(
                         request,
                         new RestAnswer(

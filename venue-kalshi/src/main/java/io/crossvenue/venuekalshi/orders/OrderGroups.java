@@ -37,6 +37,10 @@ final class OrderGroups {
     private static final int TRIGGERED_KEPT = 10_000;
     private static final long READ_AGAIN_NS = 5_000 * Time.MILLIS;
     private static final long RETRY_NS = 500 * Time.MILLIS;
+
+    /** A request that fails is repeated so often, at doubling intervals. After that, only a child that needs the group asks for it. */
+    private static final int RETRIES = 5;
+
     private static final long LOOK_NS = 10 * Time.MILLIS;
 
     final SpentGroups spent;
@@ -154,9 +158,12 @@ final class OrderGroups {
     }
 
     private void await(Kind kind, long untilNs, Runnable then) {
-        loop.schedule(
-                LOOK_NS,
-                current.containsKey(kind) || loop.nowNs() >= untilNs ? then : () -> await(kind, untilNs, then));
+        if (current.containsKey(kind) || loop.nowNs() >= untilNs || writes.isClosed()) {
+            loop.schedule(LOOK_NS, then);
+        } else {
+            create(kind, () -> {});
+            loop.schedule(LOOK_NS, () -> await(kind, untilNs, then));
+        }
     }
 
     /** Puts the child's order in its group, if it has one. */
@@ -234,11 +241,16 @@ final class OrderGroups {
     }
 
     private void create(Kind kind, Runnable then) {
+        create(kind, 0, then);
+    }
+
+    private void create(Kind kind, int failures, Runnable then) {
         Long lastNs = askedNs.get(kind);
         if (lastNs != null && loop.nowNs() - lastNs < RETRY_NS) {
             return;
         }
-        askedNs.put(kind, loop.nowNs());
+        Long nowNs = loop.nowNs();
+        askedNs.put(kind, nowNs);
         JsonNode terms =
                 KalshiJson.object().put("contracts_limit", contractsLimit).put("exchange_index", kind.exchange);
         writes.send(HttpMethod.POST, PATH + "/create", terms, answer -> {
@@ -251,14 +263,20 @@ final class OrderGroups {
                     retire(replaced);
                 }
                 then.run();
-            } else {
-                loop.schedule(RETRY_NS, () -> {
-                    if (!writes.isClosed() && !current.containsKey(kind)) {
-                        create(kind, then);
+            } else if (failures < RETRIES && !isRefusal(answer)) {
+                loop.schedule(RETRY_NS << failures, () -> {
+                    // A later request has its own retries.
+                    if (!writes.isClosed() && !current.containsKey(kind) && nowNs.equals(askedNs.get(kind))) {
+                        create(kind, failures + 1, then);
                     }
                 });
             }
         });
+    }
+
+    /** Such as on an exchange shard where the account has never had money. */
+    private static boolean isRefusal(RestAnswer answer) {
+        return OrderRefusals.isFinal(answer) && !answer.unsent() && !answer.rateLimited();
     }
 
     private void retire(Group group) {
