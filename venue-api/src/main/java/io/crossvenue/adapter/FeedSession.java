@@ -1,6 +1,7 @@
 package io.crossvenue.adapter;
 
 import io.crossvenue.core.desk.ListingTerms;
+import io.crossvenue.core.desk.PriceGrid;
 import java.util.Map;
 
 /** One connection to a venue's books. It never reconnects: after a gap it says {@code closed}, and the router opens another. */
@@ -42,6 +43,11 @@ public interface FeedSession {
 
         /** A symbol's terms, if the venue states any: with its snapshot, and whenever they change. */
         void terms(int key, ListingTerms terms);
+
+        /** The same for a symbol whose tick varies with the price. The tick in its terms is one that is valid in every band. */
+        default void terms(int key, ListingTerms terms, PriceGrid grid) {
+            terms(key, terms);
+        }
 
         /**
          * What the symbol's own YES pays, from 0 to 10,000. Say it when the venue gives or corrects the result, and again after

@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 /**
  * What a child on one listing must obey now: the venue's terms in the desk, under the listing's own.
  *
+ * @param grid which of the prices on the tick a child may have
  * @param sizeStep a child's size must be a multiple of this, and so is each of its fills
  * @param expectedFee the schedule that ranks the venue
  * @param possibleFees every schedule under which a child that is open now could fill
@@ -17,6 +18,7 @@ import java.util.stream.Stream;
  */
 public record ListingRules(
         int tick,
+        PriceGrid grid,
         long sizeStep,
         long minRestingSize,
         long minTakingSize,
@@ -28,6 +30,7 @@ public record ListingRules(
     public static ListingRules of(VenueTerms venue, ListingTerms set, long wallMicros) {
         return new ListingRules(
                 set.tick() != 0 ? set.tick() : venue.tick(),
+                PriceGrid.UNIFORM,
                 set.sizeStepAt(venue),
                 Math.max(set.minSize(), set.sizeStepAt(venue)),
                 0,
@@ -43,10 +46,11 @@ public record ListingRules(
     }
 
     /** A venue's word sets the tick. Its fee is the one to expect, but a child must meet the desk's fee and least size too. */
-    public ListingRules under(ListingTerms published) {
+    public ListingRules under(ListingTerms published, PriceGrid bands) {
         FeeSchedule fee = published.fee();
         return new ListingRules(
-                published.tick() != 0 ? published.tick() : tick,
+                !bands.uniform() ? bands.tick() : published.tick() != 0 ? published.tick() : tick,
+                bands,
                 sizeStep,
                 Math.max(minRestingSize, published.minSize()),
                 minTakingSize,
@@ -64,17 +68,18 @@ public record ListingRules(
         return newTick == tick
                 ? this
                 : new ListingRules(
-                        newTick, sizeStep, minRestingSize, minTakingSize, expectedFee, possibleFees, takingFees);
+                        newTick, grid, sizeStep, minRestingSize, minTakingSize, expectedFee, possibleFees, takingFees);
     }
 
     /** With takers held to every announced fee, as they were up to 0.3.0. */
     public ListingRules withAllFeesForTakers() {
-        return new ListingRules(tick, sizeStep, minRestingSize, minTakingSize, expectedFee, possibleFees, possibleFees);
+        return new ListingRules(tick, grid, sizeStep, minRestingSize, minTakingSize, expectedFee, possibleFees, possibleFees);
     }
 
     public ListingRules withSizesAtLeast(long resting, long taking) {
         return new ListingRules(
                 tick,
+                grid,
                 sizeStep,
                 Math.max(minRestingSize, resting),
                 Math.max(minTakingSize, taking),

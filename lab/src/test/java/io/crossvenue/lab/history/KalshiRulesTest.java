@@ -6,7 +6,11 @@ import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.OrderRef;
+import io.crossvenue.core.order.Outcome;
+import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Stop;
+import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.order.TimeInForce;
 import io.crossvenue.venue.config.OtherOrders;
 import java.math.BigDecimal;
 import java.util.HashMap;
@@ -111,6 +115,42 @@ class KalshiRulesTest {
         assertThat(reads).hasValue(1);
         routers.runFor(5_000);
         assertThat(reads).hasValueGreaterThan(1);
+    }
+
+    @Test
+    void aBidBelowTheCoarsestTickIsTaken() {
+        connectToATaperedMarket();
+        show(List.of(level("0.006")), List.of());
+        routers.runFor(100);
+
+        routers.ask(front -> front.submit(Routers.key("sell"), new Terms(Side.SELL, Outcome.YES, 100_00, 0, TimeInForce.IOC, 0)));
+        routers.runFor(1_000);
+
+        assertThat(routers.order("sell").filled()).isEqualTo(100_00);
+    }
+
+    /** The simulated venue would take any tenth of a cent. An offer between two of a band's prices is left from an earlier grid. */
+    @ParameterizedTest
+    @CsvSource({"GTC, 390, 0.99, 10", "GTC, 5550, 0.99, 100", "GTC, 9590, 0.99, 10", "IOC, 6000, 0.503, 100"})
+    void aChildKeepsToTheTickOfItsBand(TimeInForce timeInForce, int limit, String offer, int tick) {
+        connectToATaperedMarket();
+        show(List.of(), List.of(level(offer)));
+        routers.runFor(100);
+
+        routers.ask(front -> front.submit(Routers.key("buy"), new Terms(Side.BUY, Outcome.YES, 100_00, limit, timeInForce, 0)));
+        routers.runFor(1_000);
+
+        assertThat(routers.order("buy").children())
+                .extracting(child -> child.intent().price())
+                .singleElement()
+                .matches(price -> price % tick == 0 && (tick == 100 || price % 100 != 0));
+    }
+
+    private void connectToATaperedMarket() {
+        rewrite = answer -> answer.replaceAll("\"price_ranges\":\\[[^]]*]", """
+                "price_ranges": [{"start": "0.0000", "end": "0.1000", "step": "0.0010"},
+                 {"start": "0.1000", "end": "0.9000", "step": "0.0100"}, {"start": "0.9000", "end": "1.0000", "step": "0.0010"}]""");
+        connect(routers, Map.of("tick", "0.001"));
     }
 
     private void connect(Routers cluster, Map<String, ?> settings) {

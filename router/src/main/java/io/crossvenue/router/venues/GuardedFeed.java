@@ -3,6 +3,7 @@ package io.crossvenue.router.venues;
 import io.crossvenue.adapter.FeedSession;
 import io.crossvenue.adapter.VenueAccess;
 import io.crossvenue.core.desk.ListingTerms;
+import io.crossvenue.core.desk.PriceGrid;
 import io.crossvenue.core.money.Dollars;
 import java.util.Map;
 import java.util.Objects;
@@ -65,8 +66,14 @@ public final class GuardedFeed implements FeedSession {
 
         @Override
         public void terms(int key, ListingTerms terms) {
+            terms(key, terms, PriceGrid.UNIFORM);
+        }
+
+        @Override
+        public void terms(int key, ListingTerms terms, PriceGrid grid) {
+            Objects.requireNonNull(grid);
             Objects.requireNonNull(terms);
-            guard.hear(() -> router.terms(key, terms));
+            guard.hear(() -> router.terms(key, terms, grid));
         }
 
         @Override

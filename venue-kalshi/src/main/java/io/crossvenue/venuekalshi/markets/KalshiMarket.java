@@ -2,11 +2,14 @@ package io.crossvenue.venuekalshi.markets;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.crossvenue.adapter.FeedSession;
+import io.crossvenue.core.desk.PriceGrid;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.venuekalshi.wire.KalshiJson;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +26,7 @@ public record KalshiMarket(
         String event,
         FeedSession.SymbolState state,
         int tick,
+        PriceGrid grid,
         @Nullable Integer exchange,
         @Nullable Integer payout) {
     /** One that cannot be read has no tick and no payout, and is at best paused. */
@@ -38,13 +42,14 @@ public record KalshiMarket(
             default -> FeedSession.SymbolState.UNLISTED;
         };
         return Malformed.or(
-                new KalshiMarket(ticker, "", state, 0, exchange, null).paused(),
+                new KalshiMarket(ticker, "", state, 0, PriceGrid.UNIFORM, exchange, null).paused(),
                 ticker,
                 () -> new KalshiMarket(
                         ticker,
                         KalshiJson.text(json, "event_ticker"),
                         state,
                         tick(json),
+                        grid(json),
                         exchange,
                         Set.of("determined", "amended", "finalized").contains(status)
                                 ? payout(json, "settlement_value_dollars")
@@ -87,7 +92,7 @@ public record KalshiMarket(
                         : this;
             case "deactivated" -> news.path("is_deactivated").asBoolean(true) ? paused() : this;
             case "price_level_structure_updated" ->
-                tick(news) == 0 ? this : new KalshiMarket(ticker, event, state, tick(news), exchange, payout);
+                tick(news) == 0 ? this : new KalshiMarket(ticker, event, state, tick(news), grid(news), exchange, payout);
             default -> this;
         };
     }
@@ -97,7 +102,7 @@ public record KalshiMarket(
     }
 
     private KalshiMarket with(FeedSession.SymbolState newState, @Nullable Integer newPayout) {
-        return new KalshiMarket(ticker, event, newState, tick, exchange, newPayout);
+        return new KalshiMarket(ticker, event, newState, tick, grid, exchange, newPayout);
     }
 
     private static int tick(JsonNode json) {
@@ -113,6 +118,21 @@ public record KalshiMarket(
                             * step;
         }
         return tick;
+    }
+
+    /** Without each band's ends, only the tick is known. */
+    private static PriceGrid grid(JsonNode json) {
+        List<PriceGrid.Band> bands = new ArrayList<>();
+        for (JsonNode band : json.path("price_ranges")) {
+            if (!band.hasNonNull("start") || !band.hasNonNull("end")) {
+                return PriceGrid.UNIFORM;
+            }
+            bands.add(new PriceGrid.Band(
+                    KalshiJson.price(band, "start"),
+                    KalshiJson.price(band, "end"),
+                    Math.max(1, KalshiJson.price(band, "step"))));
+        }
+        return bands.size() > 1 ? new PriceGrid(bands) : PriceGrid.UNIFORM;
     }
 
     /** Kalshi may give six decimals, and a price has four. */

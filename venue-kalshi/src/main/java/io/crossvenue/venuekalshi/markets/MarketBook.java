@@ -72,7 +72,7 @@ final class MarketBook {
         } else if (!Objects.equals(fee, latest)) {
             fee = latest;
             if (market != null && shown()) {
-                router.terms(key, new ListingTerms(market.tick(), 0, fee));
+                router.terms(key, new ListingTerms(market.tick(), 0, fee), market.grid());
             }
         }
     }
@@ -142,7 +142,7 @@ final class MarketBook {
             router.reset(key, FeedSession.SymbolState.OPEN);
             bids.forEach((price, size) -> router.level(key, true, price, size));
             asks.forEach((price, size) -> router.level(key, false, price, size));
-            router.terms(key, new ListingTerms(market.tick(), 0, fee));
+            router.terms(key, new ListingTerms(market.tick(), 0, fee), market.grid());
         }
     }
 
