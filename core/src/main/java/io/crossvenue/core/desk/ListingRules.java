@@ -73,7 +73,8 @@ public record ListingRules(
 
     /** With takers held to every announced fee, as they were up to 0.3.0. */
     public ListingRules withAllFeesForTakers() {
-        return new ListingRules(tick, grid, sizeStep, minRestingSize, minTakingSize, expectedFee, possibleFees, possibleFees);
+        return new ListingRules(
+                tick, grid, sizeStep, minRestingSize, minTakingSize, expectedFee, possibleFees, possibleFees);
     }
 
     public ListingRules withSizesAtLeast(long resting, long taking) {

@@ -176,13 +176,17 @@ class KalshiFeedTest implements FeedSession.Listener {
 
     /** A turn through all the markets takes 30 s. Reads show the change 2 s late, as cached ones would. */
     @ParameterizedTest
-    @CsvSource({"open_time, initialized, active, UNLISTED, UNLISTED, OPEN", "close_time, active, closed, OPEN, PAUSED, CLOSED"})
+    @CsvSource({
+        "open_time, initialized, active, UNLISTED, UNLISTED, OPEN",
+        "close_time, active, closed, OPEN, PAUSED, CLOSED"
+    })
     void aScheduledOpenOrCloseIsSeenWithoutWaitingForTheMarketsTurn(
             String field, String was, String becomes, SymbolState before, SymbolState meanwhile, SymbolState after) {
         long atMicros = world.wallMicros() + 15_000_000;
         rewrite = answer -> answer.replaceFirst(
                 "(\"ticker\":\"C2500\".*?\"status\":\")active(.*?\"" + field + "\":\")[^\"]*",
-                "$1" + (world.wallMicros() < atMicros + 2_000_000 ? was : becomes) + "$2" + KalshiJson.timeText(atMicros));
+                "$1" + (world.wallMicros() < atMicros + 2_000_000 ? was : becomes) + "$2"
+                        + KalshiJson.timeText(atMicros));
         symbols = first(MARKETS);
         open();
 

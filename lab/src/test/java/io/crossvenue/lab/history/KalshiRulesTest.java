@@ -18,12 +18,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rules that Kalshi publishes and the simulated venue lacks. Each is added by rewriting the venue's answers. */
+@Tag("slow")
 class KalshiRulesTest {
     private final Routers routers = Routers.onKalshi(1);
     private UnaryOperator<String> rewrite = UnaryOperator.identity();
@@ -67,6 +69,7 @@ class KalshiRulesTest {
         Routers two = Routers.onKalshi(1, Map.of("protocol", "kalshi"), "birch");
         Kill birch = new Kill(Kill.Scope.VENUE, "birch");
         two.startBirch();
+        two.runFor(10_000); // Only new connections are rewritten.
         connect(two, Map.of());
         two.ask(front -> front.change("ops", new DeskChange.SetKill(birch, true)));
         two.rest("resting");
@@ -123,7 +126,8 @@ class KalshiRulesTest {
         show(List.of(level("0.006")), List.of());
         routers.runFor(100);
 
-        routers.ask(front -> front.submit(Routers.key("sell"), new Terms(Side.SELL, Outcome.YES, 100_00, 0, TimeInForce.IOC, 0)));
+        routers.ask(front ->
+                front.submit(Routers.key("sell"), new Terms(Side.SELL, Outcome.YES, 100_00, 0, TimeInForce.IOC, 0)));
         routers.runFor(1_000);
 
         assertThat(routers.order("sell").filled()).isEqualTo(100_00);
@@ -131,26 +135,26 @@ class KalshiRulesTest {
 
     /** The simulated venue would take any tenth of a cent. An offer between two of a band's prices is left from an earlier grid. */
     @ParameterizedTest
-    @CsvSource({"GTC, 390, 0.99, 10", "GTC, 5550, 0.99, 100", "GTC, 9590, 0.99, 10", "IOC, 6000, 0.503, 100"})
-    void aChildKeepsToTheTickOfItsBand(TimeInForce timeInForce, int limit, String offer, int tick) {
+    @CsvSource({"GTC, 400, 0.99, 370", "GTC, 5500, 0.99, 5300", "IOC, 9800, 0.953, 9530", "IOC, 6000, 0.503, 5100"})
+    void aChildKeepsToTheTickOfItsBand(TimeInForce timeInForce, int limit, String offer, int price) {
         connectToATaperedMarket();
         show(List.of(), List.of(level(offer)));
         routers.runFor(100);
 
-        routers.ask(front -> front.submit(Routers.key("buy"), new Terms(Side.BUY, Outcome.YES, 100_00, limit, timeInForce, 0)));
+        routers.ask(front ->
+                front.submit(Routers.key("buy"), new Terms(Side.BUY, Outcome.YES, 100_00, limit, timeInForce, 0)));
         routers.runFor(1_000);
 
         assertThat(routers.order("buy").children())
                 .extracting(child -> child.intent().price())
-                .singleElement()
-                .matches(price -> price % tick == 0 && (tick == 100 || price % 100 != 0));
+                .containsExactly(price);
     }
 
     private void connectToATaperedMarket() {
         rewrite = answer -> answer.replaceAll("\"price_ranges\":\\[[^]]*]", """
                 "price_ranges": [{"start": "0.0000", "end": "0.1000", "step": "0.0010"},
                  {"start": "0.1000", "end": "0.9000", "step": "0.0100"}, {"start": "0.9000", "end": "1.0000", "step": "0.0010"}]""");
-        connect(routers, Map.of("tick", "0.001"));
+        connect(routers, Map.of("tick", "0.001", "fee", Map.of("taker", Map.of("quadratic", "0.07"))));
     }
 
     private void connect(Routers cluster, Map<String, ?> settings) {

@@ -58,7 +58,8 @@ public record KalshiMarket(
 
     /** When it is to open or, if it has, to close. It is 0 if neither is to come. */
     static long nextChangeMicros(JsonNode json) {
-        return Malformed.or(0L, json.path("ticker").asText(""), () -> switch (json.path("status").asText("")) {
+        return Malformed.or(0L, json.path("ticker").asText(""), () -> switch (json.path("status")
+                .asText("")) {
             case "initialized" -> KalshiJson.time(json, "open_time");
             case "active", "inactive" -> KalshiJson.time(json, "close_time");
             default -> 0L;
@@ -92,7 +93,9 @@ public record KalshiMarket(
                         : this;
             case "deactivated" -> news.path("is_deactivated").asBoolean(true) ? paused() : this;
             case "price_level_structure_updated" ->
-                tick(news) == 0 ? this : new KalshiMarket(ticker, event, state, tick(news), grid(news), exchange, payout);
+                tick(news) == 0
+                        ? this
+                        : new KalshiMarket(ticker, event, state, tick(news), grid(news), exchange, payout);
             default -> this;
         };
     }

@@ -226,7 +226,10 @@ public record ChildRecalls(
     private boolean answers(Order order, Child child) {
         Book book = liquidity.bookOf(order, child);
         return book != null
-                && (!book.halted() || liquidity.gateway(child).takesCancelsInHalt(book.listing().symbol()))
+                && (!book.halted()
+                        || liquidity
+                                .gateway(child)
+                                .takesCancelsInHalt(book.listing().symbol()))
                 && liquidity.gateway(child).answers();
     }
 
