@@ -7,3 +7,4 @@
 **Fix.** The adapter reports a smaller whole size before any other news of the child, from the stream, from a query, or from the answer to a cancel. The router then ends the order, as for any reduction by hand. It goes by the sizes and not by the stream's `Decrease`, which can be missed.
 
 **Test.** The first two of `KalshiRulesTest`.
+The case that first showed it on real processes sells into the child a second after the decrease, and the router has now cancelled it by then. A copy that holds the router's cancel back until that sale fails on 0.6.0 with the same quarantine, and passes now.
