@@ -167,6 +167,8 @@ A file describes the code as it was when it was written. [The manual](../README.
 
 ## Tests, checks and the lab
 
+- [Tests that finish](tests-that-finish.md), with [each class's time](test-times.csv)
+- [The outside check in CI](outside-check-in-ci.md)
 - [Counts guard the speed](counted-costs.md)
 - [What we assume of libraries and of FIX](assumptions.md)
 - [Stalls between two readings of a clock](clock-stalls.md)
