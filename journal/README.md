@@ -137,6 +137,7 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [One cycle, and a majority that is sent to first](cycle.md)
 - [A second thread for a leader](second-thread.md)
 - [Applying each command fewer times](applying-once.md)
+- [A leader adopts its own results](adopting-results.md)
 - [The collector, and allocation](collector-and-allocation.md)
 - [Compiling, and the class archive](compiling.md)
 - [A cold start on few cores](cold-on-few-cores.md)

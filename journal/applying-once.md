@@ -18,3 +18,5 @@ The last fails the test outright. The third saves about 4 µs of a parent's hund
 
 Applying was made cheaper instead. Finding a contract by binary search was 5% of the shards' threads, the largest single cost in the project's own code.
 A cache that all threads shared took the first row to 4.7 and 5.2, but made the desk mutable. Each block of rows now has a small table of hashes, whose gain by itself was not measured.
+
+The third design was [built for 0.7.0](adopting-results.md), once a real router showed that it saves far more than 4 µs.

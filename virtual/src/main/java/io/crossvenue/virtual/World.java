@@ -35,6 +35,9 @@ public final class World {
     /** See {@link io.crossvenue.platform.Host#survivesBugs}. Only a test of containment sets it. */
     public boolean survivesBugs;
 
+    /** Only a test that counts what processes cost sets it. The simulator then does no work of its own in their turns. */
+    public boolean countsCosts;
+
     private final PriorityQueue<ScheduledEvent> events = new PriorityQueue<>();
     private final Map<String, Machine> machines = new LinkedHashMap<>();
     private final Map<Enum<?>, long[]> counts = new LinkedHashMap<>();

@@ -1,5 +1,6 @@
 package io.crossvenue.core.order;
 
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -36,6 +37,17 @@ public record PackedOrder(
                 order.createdAtMicros(),
                 OrderTraits.of(order),
                 bytes);
+    }
+
+    /** All else follows from the bytes. */
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof PackedOrder that && Arrays.equals(bytes, that.bytes);
+    }
+
+    @Override
+    public int hashCode() {
+        return Arrays.hashCode(bytes);
     }
 
     public OrderKey key() {

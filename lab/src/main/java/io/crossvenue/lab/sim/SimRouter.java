@@ -8,6 +8,7 @@ import io.crossvenue.router.ArchiveOptions;
 import io.crossvenue.router.RouterSettings;
 import io.crossvenue.router.archive.OrderStore;
 import io.crossvenue.router.node.Router;
+import io.crossvenue.router.shard.replica.AdoptionCheck;
 import io.crossvenue.virtual.DiskTables;
 import io.crossvenue.virtual.Machine;
 import io.crossvenue.virtual.Storage;
@@ -174,7 +175,13 @@ final class SimRouter {
         onStart.accept(host);
         host.boot(() -> {
             latest = new Incarnation(
-                    host, new Router(host, settings, policy.tactics(), folder -> openStore(host, folder)));
+                    host,
+                    new Router(
+                            host,
+                            settings,
+                            policy.tactics(),
+                            folder -> openStore(host, folder),
+                            committed -> world.countsCosts ? AdoptionCheck.NONE : new SecondLedger(committed)));
             awaitRecovery(latest);
         });
     }

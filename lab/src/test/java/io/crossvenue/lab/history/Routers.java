@@ -25,6 +25,7 @@ import io.crossvenue.core.order.TimeInForce;
 import io.crossvenue.core.session.FixSession;
 import io.crossvenue.core.session.SessionEpoch;
 import io.crossvenue.lab.scenario.PublishedTerms;
+import io.crossvenue.lab.sim.SecondLedger;
 import io.crossvenue.platform.Host;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.replication.Placement;
@@ -37,6 +38,7 @@ import io.crossvenue.router.call.Timing;
 import io.crossvenue.router.front.Cursor;
 import io.crossvenue.router.front.Front;
 import io.crossvenue.router.node.Router;
+import io.crossvenue.router.shard.replica.AdoptionCheck;
 import io.crossvenue.venue.Venue;
 import io.crossvenue.venue.config.VenueConfig;
 import io.crossvenue.venue.config.VenueEvent;
@@ -60,6 +62,7 @@ import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -81,6 +84,9 @@ final class Routers {
     Venue birch;
     /** For the routers that start from now on. */
     Tactics tactics = Tactics.STANDARD;
+
+    /** For the terms that begin from now on. */
+    UnaryOperator<AdoptionCheck> aroundAdoptionCheck = check -> check;
 
     /** The venue lists this many, from C0 on. */
     int venueContracts = 1;
@@ -455,6 +461,10 @@ final class Routers {
         final Machine machine;
         VirtualHost host;
         Router router;
+
+        /** Of the last term that it began, in any shard. */
+        SecondLedger secondLedger;
+
         final RouterFile file = new RouterFile();
         final HostFaults faults = new HostFaults(world);
 
@@ -476,7 +486,11 @@ final class Routers {
 
         void start() {
             host = machine.start();
-            router = new Router(faults.around(host), file.edited(settings.apply(id)), tactics, stores.apply(host));
+            router = new Router(
+                    faults.around(host), file.edited(settings.apply(id)), tactics, stores.apply(host), committed -> {
+                        secondLedger = new SecondLedger(committed);
+                        return aroundAdoptionCheck.apply(secondLedger);
+                    });
             loop = host.newLoop("api");
             front = router.front(loop);
         }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.Limits;
+import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.ledger.OrderEdit;
 import io.crossvenue.core.ledger.ShardCommand;
@@ -36,7 +37,7 @@ class StateCheckTest {
         Order resting = rest();
         Routers.Node odd = leads ? routers.leader() : routers.follower();
 
-        ledgerOf(odd).apply(new OrderEdit.StopOrder(resting.number(), Stop.EXPIRY, ""), 0);
+        applyBehindTheLog(odd, new OrderEdit.StopOrder(resting.number(), Stop.EXPIRY, ""));
         routers.trade("meanwhile", 1);
         routers.await(() -> routers.count(RouterEvent.STATE_DIFFERED) > 0);
         routers.awaitReady();
@@ -80,7 +81,7 @@ class StateCheckTest {
         routers.runFor(3_000);
         for (Routers.Node node : routers.nodes) {
             orders.forEach(order ->
-                    ledgerOf(node).apply(new OrderEdit.Annotate(order.number(), node == odd ? "wrong" : "right"), 0));
+                    applyBehindTheLog(node, new OrderEdit.Annotate(order.number(), node == odd ? "wrong" : "right")));
         }
         // Otherwise the leader would count versions differently, and evict through one that no finished order has.
         Ledger ahead = ((LeaderTerm) field(field(shardOf(routers.leader()), "service"), "term")).leader.ahead();
@@ -107,13 +108,13 @@ class StateCheckTest {
         routers.rest("first of its second");
 
         for (Routers.Node node : routers.nodes) {
-            ledgerOf(node).apply(new OrderEdit.Annotate(order.number(), node == odd ? "wrong" : "right"), 0);
+            applyBehindTheLog(node, new OrderEdit.Annotate(order.number(), node == odd ? "wrong" : "right"));
         }
         routers.cancel("brief");
         routers.await(() ->
                 routers.nodes.stream().allMatch(node -> ledgerOf(node).orders().finishedCount() == 1));
         long ended = ledgerOf(odd).orders().byNumber(order.number()).version();
-        routers.nodes.forEach(node -> ledgerOf(node).apply(new ShardCommand.Evict(ended), 0));
+        routers.nodes.forEach(node -> applyBehindTheLog(node, new ShardCommand.Evict(ended)));
         routers.await(() -> routers.count(RouterEvent.STATE_DIFFERED) > 0);
         // Its replay lacks the commands that went behind the log, until the log itself evicts the order.
         routers.runFor(10_000);
@@ -163,7 +164,7 @@ class StateCheckTest {
         Order resting = rest();
         awaitSameEntry();
         for (Routers.Node node : routers.nodes) {
-            ledgerOf(node).apply(new ShardCommand.Evict(Long.MAX_VALUE), 0); // Every check for a repeat is now too old.
+            applyBehindTheLog(node, new ShardCommand.Evict(Long.MAX_VALUE)); // Every check for a repeat is now too old.
         }
 
         routers.refusal(routers.follower().send(front -> front.submit(Routers.key("refused"), RESTING)));
@@ -190,6 +191,13 @@ class StateCheckTest {
         routers.ask(front -> front.submit(Routers.key("resting"), RESTING));
         routers.runFor(500);
         return routers.order("resting");
+    }
+
+    private static void applyBehindTheLog(Routers.Node node, Command command) {
+        ledgerOf(node).apply(command, 0);
+        if (field(shardOf(node), "service") != null) {
+            node.secondLedger.applyBehindTheLog(command);
+        }
     }
 
     private static Ledger ledgerOf(Routers.Node node) {

@@ -84,6 +84,7 @@ record OrderCosts(double plans, double children, double venueMessages, double co
         World world = new World(scenario.seed());
         RouterAllocation allocation = new RouterAllocation();
         world.onTurns(allocation);
+        world.countsCosts = true;
 
         SimResult result = Simulation.run(Setup.plain(scenario, Policy.STANDARD), world, folder, progress -> {});
 

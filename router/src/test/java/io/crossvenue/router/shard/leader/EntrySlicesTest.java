@@ -45,9 +45,11 @@ class EntrySlicesTest {
     }
 
     private static List<CommandBatch> slices(List<Command> commands) {
-        List<CommandBatch> slices = EntrySlices.encode(new CommandBatch(7, commands)).stream()
-                .map(bytes -> Codec.decode(bytes, CommandBatch.class))
+        List<EntrySlices.Slice> encoded = EntrySlices.encode(new CommandBatch(7, commands));
+        List<CommandBatch> slices = encoded.stream()
+                .map(slice -> Codec.decode(slice.bytes(), CommandBatch.class))
                 .toList();
+        assertThat(encoded.stream().map(EntrySlices.Slice::batch)).isEqualTo(slices);
         assertThat(slices).allMatch(slice -> slice.atMicros() == 7);
         assertThat(slices.stream().flatMap(slice -> slice.commands().stream())).isEqualTo(commands);
         return slices;
