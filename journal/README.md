@@ -157,6 +157,7 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [The rival: a PostgreSQL outbox](outbox.md)
 - [Overload](overload.md)
 - [What the leader spends on planning](planning-cost.md)
+- [A plan works each thing out once](one-look.md)
 - [The router's own time, and ten desks](router-time.md)
 - [Scale-out and long histories](scale-out.md)
 - [Work that grew with the standing book](standing-book.md)
