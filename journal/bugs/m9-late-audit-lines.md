@@ -12,6 +12,8 @@
 | Shorten the entries that have waited | One body alone could take two seconds, and FIX messages have no short form. |
 | A second thread for costly bodies | Their own lines would still be late. Writing a short line first would count a request twice for programs that read the trail. |
 
+**A leak that it opened.** A new key is known only by its field's name, and that name was looked for after the long words had been hidden. In a body that did not pass for JSON, a long word could take the name with it and leave the key. Every search now reads the text as it came (`KeyScrubberTest.aNewKeyIsHiddenEvenIfItsFieldsNameIs`).
+
 **Cost.** Five syncs a second in place of one. A valid batch of very long, escaped ids can now lose some of them in the trail. Five hashes for each character still let a trader who sends about a megabyte a second delay its own lines, by arithmetic. The senders' turns keep that from the others.
 
 **Tests.** `AuditFilesTest.itSyncsByTheClockEvenInTheMiddleOfALongTurn` and `aTurnThatRunsOutOfTimeSearchesNoMoreCostlyTextsAndWritesEveryLine`, and `KeyScrubberTest.aLateSearchKeepsOrdinaryRequestsWholeAndStillLetsNoKeyThrough`.

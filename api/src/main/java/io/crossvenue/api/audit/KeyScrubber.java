@@ -47,9 +47,14 @@ final class KeyScrubber {
         String plain = text.replace("\0", "");
         BitSet keys = words.placesOfKeys(plain, desk);
         keys.or(used.placesOfKeys(plain));
-        String scrubbed = without(keys, plain);
-        scrubbed = scrubbed.contains("\"key") ? KEY_FIELD.matcher(scrubbed).replaceAll("$1" + HIDDEN) : scrubbed;
-        return scrubbed.contains("cv_") ? ISSUED_KEY.matcher(scrubbed).replaceAll(HIDDEN) : scrubbed;
+        // Every search reads the whole text, since what one hides may be the sign that another looks for.
+        if (plain.contains("\"key")) {
+            KEY_FIELD.matcher(plain).results().forEach(field -> keys.set(field.end(1), field.end()));
+        }
+        if (plain.contains("cv_")) {
+            ISSUED_KEY.matcher(plain).results().forEach(key -> keys.set(key.start(), key.end()));
+        }
+        return without(keys, plain);
     }
 
     private static String without(BitSet keys, String text) {

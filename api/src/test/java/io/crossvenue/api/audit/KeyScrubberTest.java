@@ -77,6 +77,16 @@ class KeyScrubberTest {
                 .doesNotContain(SHORT);
     }
 
+    /** A byte order mark keeps the body from passing for JSON, so the field's name ends the long word. */
+    @Test
+    void aNewKeyIsHiddenEvenIfItsFieldsNameIs() {
+        String body = "\uFEFF{\"note\":\"%s\",\"key\": \"no-desk-knows-this-yet\"}";
+
+        assertThat(keys.scrub(body.formatted("x".repeat(10_000)), DESK)).doesNotContain("no-desk");
+        late = true;
+        assertThat(keys.scrub(body.formatted("x".repeat(200)), DESK)).doesNotContain("no-desk");
+    }
+
     @Test
     void anUnusedKeyIsHiddenWhicheverCharacterItHolds() {
         for (char odd = ' '; odd <= '~'; odd++) {
