@@ -40,5 +40,6 @@ The first run was not traced. Probably no check came back within 100 ms, and the
 
 ## What went wrong on the way
 - The new rule at first took the place of the limit of 3 s whenever commits waited. A leader that hung beside followers with syncs of 150 ms would then have led for ever. Both rules now apply.
+- A follower first forgot each check when the next came, 50 ms later. So a third router that needed 55 ms never counted, and the slow leader stayed. The follower now keeps each router's latest answer.
 - The age of an unfinished sync was first kept by the log's worker. The simulator runs a worker's task to its end at once, so no test could see it. It is now the count of beats that the log already had.
 - A bare age rises and falls, so one of three equally slow disks could look quicker than another. The figure is therefore never below the last sync's time.

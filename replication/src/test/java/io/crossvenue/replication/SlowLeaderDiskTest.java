@@ -39,6 +39,19 @@ class SlowLeaderDiskTest {
         assertThat(longestGap(cluster, 5)).isLessThan(Duration.ofMillis(400));
     }
 
+    /** The leader asks at every beat, so the next check begins before this router has answered. */
+    @ParameterizedTest
+    @ValueSource(ints = {55, 80})
+    void theThirdRouterMayTakeLongerThanABeatToSync(int syncMs) {
+        Cluster cluster = cutLeader(1, 3);
+        slow(cluster, 1, syncMs, syncMs);
+
+        slow(cluster, LEADER, 2_500, 2_500);
+
+        assertThat(longestGap(cluster, 20)).isLessThan(Duration.ofSeconds(1));
+        assertThat(cluster.leader()).isNotEqualTo(LEADER);
+    }
+
     @Test
     void slowFollowersStillTakeOverFromADiskThatHangs() {
         Cluster cluster = cutLeader(1, 3);

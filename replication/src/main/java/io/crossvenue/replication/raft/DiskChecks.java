@@ -4,7 +4,9 @@ import io.crossvenue.replication.ReplicaGroup;
 import io.crossvenue.replication.log.DurableLog;
 import io.crossvenue.replication.raft.ReplicaMessage.CheckDisk;
 import io.crossvenue.replication.raft.ReplicaMessage.DiskChecked;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -20,8 +22,8 @@ final class DiskChecks {
     /** Each router has one write under way at most, so that checks cannot pile up behind a hung disk. */
     private final Set<Integer> writingFor = new HashSet<>();
 
-    /** The replicas that have synced for the leader's latest check. */
-    private final Set<Integer> synced = new HashSet<>();
+    /** When the leader asked for each replica's last write. It asks at every beat, and an answer may take longer. */
+    private final Map<Integer, Long> syncedForNs = new HashMap<>();
 
     private int leader = -1;
     private long askedAtNs;
@@ -37,9 +39,11 @@ final class DiskChecks {
             return;
         }
         if (check.majority()) {
-            leader = router;
+            if (leader != router) {
+                leader = router;
+                syncedForNs.clear();
+            }
             askedAtNs = check.askedAtNs();
-            synced.clear();
             group.others().stream()
                     .filter(peer -> peer != router)
                     .forEach(peer -> links.send(peer, new CheckDisk(false, check.askedAtNs())));
@@ -54,9 +58,15 @@ final class DiskChecks {
         });
     }
 
+    /** Tells the leader of the latest check since which a majority has synced. The leader judges its age. */
     void hasSynced(int router, long forCheckAtNs) {
-        if (forCheckAtNs == askedAtNs && synced.add(router) && synced.size() == group.majority()) {
-            links.send(leader, new DiskChecked(true, askedAtNs));
-        }
+        syncedForNs.put(router, forCheckAtNs);
+        syncedForNs.values().stream()
+                .map(atNs -> askedAtNs - atNs)
+                .filter(earlierNs -> earlierNs >= 0) // Any other was on a former leader's clock.
+                .sorted()
+                .skip(group.majority() - 1)
+                .findFirst()
+                .ifPresent(earlierNs -> links.send(leader, new DiskChecked(true, askedAtNs - earlierNs)));
     }
 }
