@@ -42,7 +42,7 @@ A log of a history that was given up is older than any log written since, becaus
 What is new is that two recovering replicas may not reach the same routers. If they chose different logs, one could apply entries that the others then replace. Three rules keep them together:
 
 - A replica that has chosen such a log reports its end as its own, so peers wait to copy it.
-- One that follows a peer's vouch goes no further than a log that some peer has reported.
+- One that follows a peer's vouch goes no further than the log that this peer has reported.
 - The log of a router that has been vouched away is not used, under either rule.
 
 So an acknowledged entry that any answering disk holds survives a vouch, unless the operator names that router.
@@ -55,10 +55,12 @@ Seed 85001225 passes, and so did a hundred fresh ones. None of those lost too ma
 ## Wrong guesses
 - The plan was only to let the vouch take the log. That would have left a single lost disk needing an operator.
 - Rule 2 was first meant for every recovery that may lack entries, without waiting for anyone. Two replicas could then have chosen differently, with no operator involved.
+- A follower of a vouch first went as far as any peer had ever reported. That included what a peer had before it lost its disk, so a newcomer that missed a `--without` took the leaver's log alone, and never became ready. One of 128 random recoveries showed it.
 - A rebooted leaver first prepared its bequest when its replica heard of the step. A real router can hear of it before that replica exists, so this now happens as the router starts.
 
 ## What stays
 - A vouch is still asked for if the newcomer reboots before it joins, or the leaver reboots after it has heard of the step. So it is if a former replica reboots while three become five. No entry is lost.
+- Two replicas can still choose differently, if each is given `--accept-loss` before either has acted, and only one has heard a `--without` for the leaver. One that took the leaver's log and lost the election then stays not ready.
 - A retired router is not asked.
 - A replica that was restored with no witness looks intact. If no vouch is needed, the leaver is not asked, and only the venues show the loss.
 - Finished orders are still copied only from present replicas. By reading, if the leaver's snapshot is ahead of all their archives, those in between need [a vouch of their own](../docs/storage.md#finished-orders).

@@ -128,6 +128,23 @@ class LateLeaverTest {
         assertThat(cluster.ledger(cluster.leader()).count).isLessThan(70);
     }
 
+    /** The newcomer heard of router 1's log before that was lost, and misses the word to go on without the leaver. */
+    @Test
+    void whatAPeerHadBeforeItLostItsDiskIsNoSignThatItTookTheLeaversLog() {
+        leaveEntriesOnlyOnTheLeaver();
+        cluster.machine(LEAVER).powerOff();
+        cluster.start(LEAVER);
+        assertThat(cluster.warm().status(NEWCOMER).waitingFor()).endsWith("--accept-loss");
+        cluster.machine(1).disk().setSyncDelay(Delay.micros(500_000, 500_000));
+        cluster.referees.get(0).forgive(50);
+
+        cluster.vouch(1, LEAVER);
+        cluster.vouch(1, 1);
+
+        assertWhole(MOVED, 50);
+        assertThat(MOVED).allMatch(router -> cluster.ledger(router).count < 70);
+    }
+
     /** The leaver's log is then only an old copy of that replica, and two disks of three have really been lost. */
     @ParameterizedTest
     @CsvSource({"false, false", "false, true", "true, false", "true, true"})

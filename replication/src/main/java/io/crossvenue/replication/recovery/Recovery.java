@@ -80,14 +80,14 @@ public final class Recovery implements RecoveryResponder.Source {
     /** The newest that any running process has declared. A warning that only a disk brings is no operator's word for now. */
     private long newestDeclaredLoss;
 
-    /** What that was when the last verdict had an objection. */
+    /** Where the log of the peer that declared that loss ends, even if it has died since. Others' may be from before it. */
+    private Position declarersLast = Position.START;
+
+    /** What {@link #newestDeclaredLoss} was when the last verdict had an objection. */
     private long lossWhenObjected = Long.MAX_VALUE;
 
     /** Where its own log ends, or a former replica's once it has chosen that. Peers then take no less. */
     private Position last;
-
-    /** The newest log that any peer has told of, even if it has died since. */
-    private Position newestHeard = Position.START;
 
     private boolean neededAVouch;
     private String waitingFor = "";
@@ -313,7 +313,7 @@ public final class Recovery implements RecoveryResponder.Source {
                 .newestOf(router -> decision.needsAVouch() && !vouched.contains(router))
                 .filter(copy -> copy.log().last().isAfter(decision.newest()))
                 // All must go on with one history, so this goes no further than the peer that had the operator's word.
-                .filter(copy -> !acceptedElsewhere || !copy.log().last().isAfter(newestHeard));
+                .filter(copy -> !acceptedElsewhere || !copy.log().last().isAfter(declarersLast));
         if (former.isPresent()) {
             last = former.get().log().last();
             choose(former.get(), ReplicationEvent.RECOVERED_PEER_LOG);
@@ -430,8 +430,10 @@ public final class Recovery implements RecoveryResponder.Source {
             raiseTerm(Math.max(
                     durableState.hardState().term(), durableState.last().term()));
             heardWarnings = heardWarnings.merge(durableState.hardState().lossWarnings());
-            newestHeard = durableState.last().isAfter(newestHeard) ? durableState.last() : newestHeard;
-            newestDeclaredLoss = Math.max(newestDeclaredLoss, durableState.declaredLoss());
+            if (durableState.declaredLoss() >= Math.max(1, newestDeclaredLoss)) {
+                newestDeclaredLoss = durableState.declaredLoss();
+                declarersLast = durableState.last();
+            }
             if (asking) {
                 hardState = hardState.withOnly(hardState.lossWarnings().followedBy(heardWarnings));
             }
