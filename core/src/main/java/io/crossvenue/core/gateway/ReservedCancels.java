@@ -48,6 +48,10 @@ public final class ReservedCancels {
         }
     }
 
+    boolean anyDueBy(long micros) {
+        return total > 0 && bySlot.firstKey() <= micros;
+    }
+
     /** Whether one more cancel could leave by that expiry, and make none late that is due after it. */
     boolean hasRoom(long expireAtMicros, long nowMicros, double messagesPerSec) {
         long own = slot(expireAtMicros);

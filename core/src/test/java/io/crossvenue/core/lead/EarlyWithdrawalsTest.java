@@ -230,6 +230,22 @@ class EarlyWithdrawalsTest {
         assertThat(waiting).anyMatch(number -> !shard.order(number).children().isEmpty());
     }
 
+    @ParameterizedTest
+    @CsvSource({"50, 0", "50, 250", "200, 0", "200, 250"})
+    void aMassCancelLeavesShortQuotesTheMessagesForTheirCancels(int perSec, int afterMillis) {
+        shard = withLimit(perSec);
+        List<Long> book = quote(4 * perSec, expiry + 3_600 * SECOND);
+        uncancelledAt(shard.time.wallMicros() + 12 * SECOND);
+        long soon = shard.time.wallMicros() + 400_000;
+        quote(perSec, soon);
+        uncancelledAt(shard.time.wallMicros() + afterMillis * 1_000L + 1);
+        assertThat(shard.a.orders).hasSizeGreaterThan(book.size());
+
+        book.forEach(shard::cancel);
+
+        assertThat(uncancelledAt(soon)).isZero();
+    }
+
     @Test
     void aQuoteWithNoMessageForItsCancelRestsOnAnotherVenue() {
         shard = withLimit(50);
