@@ -311,7 +311,7 @@ public final class ApiClient {
                 if (status == 401 && trouble.contains(LocalRouter.RESCUE_KEY_FILE) && takeRescueKey()) {
                     continue;
                 } else if (status < 500 && status != LocalRouter.MISDIRECTED) {
-                    refuse(request, answer, partly);
+                    refuse(request, answer, partly, attempts.why());
                 } else if (problem(answer).has("lost")) {
                     throw refused(answer);
                 }
@@ -344,8 +344,9 @@ public final class ApiClient {
         status(routers.get(current), AWAKE);
     }
 
-    /** Always throws. */
-    private void refuse(Request request, HttpResponse<String> answer, @Nullable String partly) throws IOException {
+    /** Always throws. {@code earlier} is why the call had to be repeated, or empty. */
+    private void refuse(Request request, HttpResponse<String> answer, @Nullable String partly, String earlier)
+            throws IOException {
         int status = answer.statusCode();
         String trouble = detail(answer);
         // An order's repeat is recognised first, so these speak for every earlier attempt too.
@@ -356,7 +357,7 @@ public final class ApiClient {
             throw new OutcomeUnknown(trouble, true);
         }
         if (status == 410) {
-            throw new TooLate(trouble);
+            throw new TooLate(earlier.isEmpty() ? trouble : trouble + " (until then: " + earlier + ")");
         }
         throw status == 400 ? new IllegalArgumentException(trouble) : refused(answer);
     }

@@ -227,6 +227,16 @@ class CommandOutcomeTest {
                 .isEqualTo(othersMayRun);
     }
 
+    @Test
+    void anOrderThatWasRefusedUntilItsTimeRanOutSaysWhy() throws IOException {
+        CommandRun run = routers.add(saying(503, "{\"detail\":\"run: crossvenue admin reopen\"}"))
+                .add(saying(410, "{\"detail\":\"it never will be\"}"))
+                .run("buy C0 1 0.5");
+
+        assertThat(run.exit()).isEqualTo(1);
+        assertThat(run.err()).contains("it never will be", "run: crossvenue admin reopen");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"admin pull 1", "admin handover 1", "admin vouch 1 --without 0"})
     void aCallForOneRouterGoesToTheGivenAddressAndNamesThatRouter(String command) throws IOException {
