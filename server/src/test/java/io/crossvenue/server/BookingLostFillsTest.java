@@ -261,6 +261,22 @@ class BookingLostFillsTest {
         assertThat(booked()).hasSize(2);
     }
 
+    @Test
+    void aBookedFillThatALaterRestoreBringsBackDiffersUntilItsAdjustmentIsUndone() throws IOException {
+        book("alder", KNOWN + LOST);
+        String id = router.adjustments.get(0).path("id").asText();
+        String before = router.export;
+        router.export = before
+                + "2030-01-31T00:00:02Z,2030-01-31T00:00:02Z,fill,e2,0.40,2,0.01,FORGOTTEN-1,alder,RAIN,yes,buy,yes\n";
+
+        CommandRun twice = book("alder", KNOWN + LOST);
+
+        assertThat(twice.out()).contains("1 agree, 1 differ", "admin unadjust " + id);
+        assertThat(twice.exit()).isOne();
+        adjust(id + "~undo", -2);
+        assertThat(book("alder", KNOWN + LOST).exit()).isZero();
+    }
+
     private ObjectNode adjust(String id, int size) {
         ObjectNode row = ApiClient.JSON
                 .createObjectNode()

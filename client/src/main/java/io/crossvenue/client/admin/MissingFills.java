@@ -90,6 +90,13 @@ final class MissingFills implements Reconciliation.Mismatches {
         }
     }
 
+    /** A fill that was booked as lost can come back with a newer backup. */
+    @Override
+    public String bookedAgain(FillPair pair) {
+        RecordedFill fill = pair.any();
+        return earlier.of(fill) == null || earlier.undone(fill) ? "" : EarlierBookings.idOf(fill);
+    }
+
     private long earliestMicros(RecordedFill fill, long nowMicros) {
         return Math.min(fill.atMicros(), nowMicros) - (inUtc.contains(fill.venue()) ? 0 : ZONE_AHEAD_MICROS_MAX);
     }

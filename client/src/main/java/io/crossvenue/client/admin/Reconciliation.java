@@ -36,10 +36,22 @@ final class Reconciliation implements AutoCloseable {
         boolean settle(FillPair pair, boolean inSpan, List<RecordedFill> ofChild);
 
         void agreed(FillPair pair);
+
+        /** The id of an adjustment that books the desk's own fill again, or empty. */
+        String bookedAgain(FillPair pair);
     }
 
     /** A fill or correction that the two sides do not agree on. A side that lacks it has no terms. */
-    record Difference(String venue, String childId, String execId, String atDesk, String atVenue) {}
+    record Difference(String venue, String childId, String execId, String atDesk, String atVenue) {
+        Difference withAdjustment(String id) {
+            return new Difference(
+                    venue,
+                    childId,
+                    execId,
+                    atDesk + ", and again as an adjustment; run: crossvenue admin unadjust " + id,
+                    atVenue);
+        }
+    }
 
     /**
      * What was found.
@@ -90,9 +102,15 @@ final class Reconciliation implements AutoCloseable {
                     continue;
                 }
                 mismatches.agreed(pair);
-                if (inSpan.test(pair.atDesk().get(0).atMicros())) {
+                if (!inSpan.test(pair.atDesk().get(0).atMicros())) {
+                    continue;
+                }
+                String adjustmentId = mismatches.bookedAgain(pair);
+                if (adjustmentId.isEmpty()) {
                     agreed++;
                     withoutSide += pair.venuesTrade().isEmpty() ? 1 : 0;
+                } else if (++differing <= LISTED_MAX) {
+                    listed.add(pair.difference().withAdjustment(adjustmentId));
                 }
             }
         }
