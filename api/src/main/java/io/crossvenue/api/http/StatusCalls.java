@@ -137,14 +137,14 @@ final class StatusCalls {
     }
 
     private String whyNotReady(List<Front.ReplicaView> replicas) {
-        if (apiThread.front().awaitsReopen()) {
-            return OutageState.WAITING;
-        }
         for (Front.ReplicaView replica : replicas) {
             if (!replica.status().ready()) {
                 return "shard " + replica.shard() + " is waiting: "
                         + replica.status().waitingFor();
             }
+        }
+        if (apiThread.front().awaitsReopen()) {
+            return OutageState.WAITING;
         }
         if (apiThread.front().reopening()) {
             return "the cluster has just started, and is checking with the venues that it has lost no orders. If this"

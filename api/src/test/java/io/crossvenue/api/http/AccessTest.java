@@ -9,10 +9,14 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.crossvenue.config.Keys;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.Kill;
+import io.crossvenue.replication.ReplicaStatus;
+import io.crossvenue.router.call.VenueContact;
+import io.crossvenue.router.front.Front;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
 import java.util.regex.Pattern;
@@ -182,6 +186,20 @@ class AccessTest {
 
         server.front.reopening = false;
         assertThat(server.get("/v1/ready", "").statusCode()).isEqualTo(200);
+    }
+
+    @Test
+    void theStatusAsksForAReopenOnlyOnceItsReplicasAreReady() throws IOException {
+        server.front.awaitsReopen = true;
+        ReplicaStatus empty = new ReplicaStatus("recovering", 0, -1, 0, false, "a replica that has a log");
+        server.replicas = List.of(new Front.ReplicaView(0, 0, empty, VenueContact.NONE));
+
+        JsonNode status = json(server.get("/v1/status", ""));
+
+        assertThat(status.path("waitingFor").asText()).isEqualTo("shard 0 is waiting: a replica that has a log");
+        assertThat(status.path("awaitsReopen").asBoolean()).isTrue();
+        server.replicas = List.of();
+        assertThat(server.get("/v1/ready", "").body()).contains("crossvenue admin reopen");
     }
 
     @Test

@@ -53,6 +53,7 @@ final class TestServer implements LocalRouter, AutoCloseable {
     final List<Placement> heardFirst = new CopyOnWriteArrayList<>();
 
     volatile AuditTrail trail = AuditTrail.NONE;
+    volatile List<Front.ReplicaView> replicas = List.of();
     volatile EventLoop eventLoop;
     volatile Guarantees guarantees = Guarantees.ALL;
     private volatile Placement placement = new Membership(
@@ -178,7 +179,7 @@ final class TestServer implements LocalRouter, AutoCloseable {
 
     @Override
     public CompletableFuture<List<Front.ReplicaView>> replicas() {
-        return CompletableFuture.completedFuture(List.of());
+        return CompletableFuture.completedFuture(replicas);
     }
 
     @Override

@@ -427,8 +427,12 @@ public final class HistoryIntegrity implements History {
         return true;
     }
 
-    /** It leaves {@code lostThrough} as it is, so that a forgotten child is still declared as a loss. */
-    public boolean unlogged(String venue, String childId, long atMicros) {
+    /**
+     * It leaves {@code lostThrough} as it is, so that a forgotten child is still declared as a loss.
+     *
+     * @param pullsAreSaved whether a router remembers its pull across a restart, as before 0.7.0
+     */
+    public boolean unlogged(String venue, String childId, boolean pullsAreSaved, long atMicros) {
         if (loss != null) {
             return false;
         }
@@ -436,8 +440,9 @@ public final class HistoryIntegrity implements History {
         stopTrading(
                 "trading has stopped and open orders are cancelled: " + venue + " cancelled "
                         + childId
-                        + " at the desk's request, and the log has no such cancel. After an admin pull that is expected,"
-                        + " and this clears once that router is back. Otherwise a backup was restored,"
+                        + " at the desk's request, and the log has no such cancel. After an admin pull that is expected"
+                        + (pullsAreSaved ? ", and this clears once that router is back" : "")
+                        + ". Otherwise a backup was restored,"
                         + " or somebody cancelled it at the venue while the leader could not see that. ",
                 atMicros);
         return true;

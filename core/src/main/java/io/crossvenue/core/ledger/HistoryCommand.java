@@ -96,7 +96,7 @@ public sealed interface HistoryCommand extends Command {
     record UnloggedCancel(String venue, String childId) implements HistoryCommand {
         @Override
         public boolean applyTo(Ledger ledger, long atMicros) {
-            return ledger.integrity().unlogged(venue, childId, atMicros);
+            return ledger.integrity().unlogged(venue, childId, !ledger.rules().atLeast(LedgerRules.FROM_0_7), atMicros);
         }
     }
 

@@ -89,6 +89,19 @@ class PullOutlivesItsRouterTest {
         assertThat(routers.trade("after", 10).filled()).isEqualTo(10_00);
     }
 
+    @Test
+    void theAlertDoesNotPromiseThatTheRoutersReturnEndsTheStop() {
+        place(State.RESTING);
+        outage(Loss.CRASH, true);
+
+        third.start();
+        routers.runFor(10_000);
+
+        assertThat(routers.ask(front -> front.health(0)).lostHistory())
+                .contains("After an admin pull that is expected", "crossvenue admin unkill desk")
+                .doesNotContain("clears");
+    }
+
     @ParameterizedTest
     @EnumSource(names = {"RECALLED", "NO_CHILD"})
     void aPullOutlivesItsRoutersMachineAndARestartOfAll(State state) {
