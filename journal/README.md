@@ -174,6 +174,7 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [Counts guard the speed](counted-costs.md)
 - [What we assume of libraries and of FIX](assumptions.md)
 - [Stalls between two readings of a clock](clock-stalls.md)
+- [Checks that changed with release 0.7.0](changed-checks-of-0.7.0.md)
 - [Checks that changed with release 0.6.0](changed-checks-of-0.6.0.md)
 - [What became of 0.5.0's weaker promises](promises-in-0.6.0.md)
 - [The first fixes of 0.6.0: checks, cost and leads](first-fixes-of-0.6.0.md)

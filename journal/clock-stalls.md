@@ -9,7 +9,7 @@ Each stall first picks a place in the code, from those at which that process has
 Stalling at a random reading would be simpler, and was not tried: a venue's feed and market makers read the clock far more often than its entry of a child does.
 Finding the place at every reading took 9 of 24 sampled stacks, so it is left out between a stall and the next pick.
 
-**What the audit excuses.** A router's stall is a pause like any other. A venue cannot record its own, so the simulator writes `venueStalled`, which counts as the venue's `stall` event does.
+**What the audit excuses.** A router's stall is a pause like any other. A venue cannot record its own, so the simulator writes `venueStalled`, which at first counted as the venue's `stall` event does. It now excuses a late end or fill only for the stall's own time.
 Stalls follow each other closely, so these seeds say little about lateness or price. They do check overfills, repeats, contradictions, and fills that a venue could have prevented. `CampaignTest` therefore runs them on top of its other seeds.
 
 **Results.** These are the first 150 seeds from 91000001 that draw stalls. They made 5,920 stalls of venues in 86 seeds, and 5,840 of routers in 107.

@@ -12,8 +12,8 @@ Each argument gives two situations in which the routers see the same and should 
 | An operator's vouch, waiver or settlement is false | Each is asked for only when the proof is out of reach: on a dead disk, or at a venue that does not answer. With nothing to check it against, a true word and a false one look alike. | A vouch turns on the kill switch. A waived venue is checked when it returns. A settled child is still cancelled and asked about, and the venue's fills replace the operator's. |
 | A lost adjustment returns after its position has been adjusted again | In one history the later adjustment is the lost one, entered again from memory. In the other it is a new trade. The desk is the same in both, and only the operator knows. | It takes a false vouch. [No adjustment is saved](bugs/w13-repair-and-freed-names.md) before every shard has been compared, and the repair raises an alert. |
 | `--nothing-restored` covers a restore that lost power before the shard had a leader | The log is then the backup's, just as if the restore had been followed by one slow start. The statement is false of that start. | [The manual](../docs/lost-history.md#the-wait-after-a-start) says when a start is over. |
-| Retired routers are restored from before the cluster grew, and reach none of the added ones | Their disks, files and peers are those of a cluster that never grew and only lost power, which must start with no operator. `TwoHistoriesTest.norDoTheyWhileTheAddedRoutersAreDown` is marked for this. | [A changed password](bugs/retired-routers-with-an-old-file.md) keeps them from every venue. Without one, the venues show the loss, and the kill switch goes on. |
-| The added routers were frozen during that restore, and commit before they hear of it | They hear the same from a retired router that is off as from one whose answer is on its way, and must trade in the first case. `addedRoutersThatWereFrozenDuringARestoreCommitNothingAfterIt` is marked for this. | They ask five times a second, and [both sides stop](bugs/two-histories-meet-too-late.md) at the first answer. |
+| Retired routers are restored from before the cluster grew, and reach none of the added ones | Their disks, files and peers are those of a cluster that never grew and only lost power, which must start with no operator. They now [wait for an operator](long-outages.md), as `RestoredRetiredRoutersTest` shows. | [A changed password](bugs/retired-routers-with-an-old-file.md) keeps them from every venue. Without one, the venues show the loss, and the kill switch goes on. |
+| The added routers were frozen during that restore, and commit before they hear of it | They hear the same from a retired router that is off as from one whose answer is on its way, and must trade in the first case. After a freeze of over 30 s, they now trade nothing. | They ask five times a second, and [both sides stop](bugs/two-histories-meet-too-late.md) at the first answer. |
 | A request waited in a proxy, and its client sent no time | Its bytes, and when they reach the router, are those of a request that was just sent. Refusing every undated change would break all of 0.3.0's clients. | [`Crossvenue-Decided`](dating-changes.md), which the command line and the console send, and `enterBy`. FIX messages carry their time. |
 | A newly dated and unmarked repeat of a forgotten order, when only a waived venue knows of the loss | In one history this submit traded and was forgotten. In the other a different one was, and this one is new. Disks and request are the same, and the only witness is the venue that does not list. | Nothing trades without the waiver. [Any other repeat is refused](bugs/t1-repeat-after-a-waiver.md). |
 | A pull misses a venue that was added while its router was away | That router's disk and file are the same whether or not one was added. A pull is for times with no majority, so no peer need be there to say. It could not log on there anyway, unless its file has the venue, and then it pulls there too. | The report lists each venue that was pulled, and the runbook says to check. |

@@ -12,4 +12,4 @@ Nothing has traded, and the stream skips nothing that the cluster still has. A c
 **Why it is left.** FIX sessions are told of a gap after either. Doing so for every cursor takes one line in `OrderStream.doubtsStartsAfter`, but each power cut would then tell every drop copy, falsely, that it lacks orders, and raise `StreamGap` in every Python program.
 A right answer needs the reader to say what it has had confirmed, which is a new part of the API.
 
-**Test.** `StreamGapTest.aPlainCursorFromBeforeSuchAnOrderIsToldToo` is marked as expected to fail. The tests beside it hold the rest.
+**Test.** `StreamGapTest.soIsOneIfTheBackupIsOnlySecondsOld` is marked as expected to fail. The tests beside it hold the rest.

@@ -83,7 +83,7 @@ class HttpApiTest {
                 .contains("fees");
         // A pull needs a cluster with no majority, so PullCommandTest checks its two calls.
         // Lost fills need a restore, so LostHistoryTest and ContractEndCallsTest check those.
-        // A fork needs two restores, so DeskForkTest and DeskCopyCallsTest check the pick.
+        // A fork needs two restores, so ForkedDeskCallsTest checks the pick.
         assertThat(api.neverSucceeded())
                 .containsExactly(
                         "checkLostFills",

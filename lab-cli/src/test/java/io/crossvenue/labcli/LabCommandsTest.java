@@ -81,6 +81,9 @@ class LabCommandsTest {
         assertThat(report.path("violations")).isEmpty();
         assertThat(report.at("/counts/final").asInt()).isGreaterThan(100);
         assertThat(report.path("elections").asInt()).isPositive();
+        assertThat(report.required("reopened").asBoolean())
+                .as("a minority's faults need no operator")
+                .isFalse();
         assertThat(report.path("byInterface").fieldNames()).toIterable().containsExactly("fix", "http");
         assertThat(processesIn(out)).isEmpty();
         assertThat(crossvenue("breakdown", out.toString())).isZero();

@@ -88,6 +88,11 @@ public final class TestCluster implements BeforeAllCallback, AfterAllCallback {
         cluster.router(router).kill();
     }
 
+    /** Leaves a router that is down as a restart of its machine would. */
+    public void reboot(int router) {
+        cluster.deleteWitnessesOf(router);
+    }
+
     public void pause(int router, boolean on) {
         cluster.router(router).pause(on);
         // One thread takes the signal and stops the rest, which on a crowded machine can go on serving for a while.

@@ -65,7 +65,8 @@ public final class DeskSteps {
         if (followFork(news) && (!rewind.freedNames().isEmpty() || !rewind.namesAllFreed())) {
             doubts.add("the dropped copy of the desk had freed the names of "
                     + named(rewind.freedNames(), rewind.namesAllFreed())
-                    + ". What they paid stays in the traders' totals, and their costs are gone. Check those positions");
+                    + ". What they paid stays in the traders' totals, and their costs are gone."
+                    + " Check those positions, whose sizes and cash may be wrong too");
         }
         if (followFork(news) && !rewind.undoneIn().isEmpty()) {
             doubts.add("the dropped copy of the desk had undone adjustments in " + named(rewind.undoneIn(), true)

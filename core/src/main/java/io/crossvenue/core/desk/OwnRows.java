@@ -11,7 +11,7 @@ import java.util.stream.Stream;
  *
  * @param changes its revisions since the fork, as far as history has them
  * @param rows each as a change that would set it
- * @param lostCosts the contracts whose costs may not come back exactly if this copy is picked, since another copy has freed
+ * @param lostCosts the contracts whose positions may not come back exactly if this copy is picked, since another copy has freed
  *     their names or undone their adjustments
  */
 public record OwnRows(DeskVersion copy, List<Revision> changes, List<DeskChange> rows, List<String> lostCosts) {

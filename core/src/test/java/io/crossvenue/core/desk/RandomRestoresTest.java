@@ -1,6 +1,7 @@
 package io.crossvenue.core.desk;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -13,6 +14,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Random histories of the desk, cut at every point as by a restore, which then catches up or forks. */
 @Tag("slow")
@@ -101,16 +104,39 @@ class RandomRestoresTest {
     void aCopyThatTurnsUpAfterShard0HasFreedNamesLosesNoCostSilently(int seed) {
         List<Revision> all = history(seed, 2, REVISIONS);
         for (int cut = 1; cut < all.size(); cut++) {
-            List<Revision> freed = new ArrayList<>(all.subList(0, cut));
-            Desk backup = Desk.of(freed);
-            freed.add(new ShardBooks(freed)
-                    .save(Revision.UPKEEP, free(backup.ends().retired().stream()))
-                    .desk()
-                    .past()
-                    .last());
-
-            assertEitherPickIsRight(lostBranch(all, cut), freed, cut);
+            assertEitherPickIsRight(lostBranch(all, cut), withNamesFreed(all.subList(0, cut)), cut);
         }
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/pick-after-a-freed-name.md", withExceptions = MultipleFailuresError.class)
+    void norDoesItChangeAnySizeOrCash() {
+        boolean right = manySeeds()
+                .mapToObj(seed -> history(seed, 2, REVISIONS))
+                .allMatch(all -> IntStream.range(1, all.size()).allMatch(cut -> keepsSizesAndCash(all, cut)));
+
+        assertSoftly(promise -> promise.assertThat(right).isTrue());
+    }
+
+    /** The copy that has not freed the backup's names is picked, and then frees them. */
+    private static boolean keepsSizesAndCash(List<Revision> all, int cut) {
+        ShardBooks wanted = new ShardBooks(lostBranch(all, cut));
+        ShardBooks loser = new ShardBooks(withNamesFreed(all.subList(0, cut))).meet(wanted.desk());
+        loser.meet(DeskCopies.pick(loser.desk(), wanted.desk().version().id(), 7, "olga", 0));
+        List<Retired> due = List.copyOf(Desk.of(all.subList(0, cut)).ends().retired());
+        for (ShardBooks each : List.of(wanted, loser)) {
+            each.save(
+                    Revision.UPKEEP, free(due.stream().filter(each.desk().ends().retired()::contains)));
+        }
+        return loser.sizesBeside(List.of()).equals(wanted.sizesBeside(List.of()))
+                && loser.cash().equals(wanted.cash());
+    }
+
+    private static List<Revision> withNamesFreed(List<Revision> backup) {
+        ShardBooks books = new ShardBooks(backup);
+        books.save(Revision.UPKEEP, free(books.desk().ends().retired().stream()));
+        return Stream.concat(backup.stream(), Stream.of(books.desk().past().last()))
+                .toList();
     }
 
     @ParameterizedTest
@@ -144,8 +170,8 @@ class RandomRestoresTest {
                 .flatMap(copy -> copy.lostCosts().stream())
                 .toList();
 
-        assertSame(wanted, winner.meet(picked), "a shard that had that copy", cut);
-        assertSame(wanted, new ShardBooks(kept.subList(0, cut)).meet(picked), "a shard from before the fork", cut);
+        assertPicked(wanted, winner.meet(picked), "a shard that had that copy", cut);
+        assertPicked(wanted, new ShardBooks(kept.subList(0, cut)).meet(picked), "a shard from before the fork", cut);
         assertThat(winner.doubts()).isEmpty();
         assertNothingOfTheOtherIsLost(Desk.of(dropped), wanted.desk(), picked);
         loser.meet(picked);
@@ -155,7 +181,22 @@ class RandomRestoresTest {
                 .isEqualTo(wanted.stakesBeside(foretold));
         assertThat(loser.doubts().isEmpty()).isEqualTo(foretold.isEmpty());
         assertThat(foretold).allMatch(loser.doubts()::contains);
-        if (!loser.doubts().contains("had freed")) {
+        // What may differ is worked out from the dropped revisions, so that no alert excuses itself.
+        DeskChange own = new DeskChange.Together(dropped.subList(cut, dropped.size()).stream()
+                .map(Revision::change)
+                .toList());
+        List<String> freed = DeskChanges.each(own, DeskChange.FreeNames.class)
+                .flatMap(free -> free.rows().stream())
+                .toList();
+        Stream<String> undoneIn = DeskChanges.each(own, DeskChange.Adjust.class)
+                .flatMap(adjust -> adjust.rows().stream())
+                .filter(Adjustment::isUndo)
+                .map(Adjustment::contract);
+        assertThat(foretold).isSubsetOf(Stream.concat(freed.stream(), undoneIn).toList());
+        assertThat(loser.sizesBeside(freed))
+                .as("the other shard, cut at %d", cut)
+                .isEqualTo(wanted.sizesBeside(freed));
+        if (freed.isEmpty()) {
             assertThat(loser.money()).as("the other shard, cut at %d", cut).isEqualTo(wanted.money());
         }
     }
@@ -217,21 +258,32 @@ class RandomRestoresTest {
     }
 
     private static void assertSame(ShardBooks uncut, ShardBooks shard, String which, int cut) {
-        // After a fork, the other copy's kills and revocations stand too.
-        boolean forked = !shard.desk().version().equals(uncut.desk().version());
-        assertThat(rows(shard.desk()).stream().filter(row -> !forked || !isAboutKeys(row)))
+        assertThat(rows(shard.desk()))
                 .as("the desk of %s, cut at %d", which, cut)
-                .hasSameElementsAs(rows(uncut.desk()).stream()
-                        .filter(row -> !forked || !isAboutKeys(row))
-                        .toList());
-        assertThat(shard.desk().kills().containsAll(uncut.desk().kills()))
+                .isEqualTo(rows(uncut.desk()));
+        assertThat(shard.desk().kills())
                 .as("the switches, cut at %d", cut)
-                .isTrue();
+                .hasSameElementsAs(uncut.desk().kills());
         assertThat(shard.books()).as("the books of %s, cut at %d", which, cut).containsExactlyEntriesOf(uncut.books());
     }
 
-    private static boolean isAboutKeys(Object row) {
-        return row instanceof Trader || row instanceof String;
+    /** The other copy's kills and revocations stand too, so keys and roles may differ. */
+    private static void assertPicked(ShardBooks wanted, ShardBooks shard, String which, int cut) {
+        assertThat(withoutKeys(shard.desk()))
+                .as("the desk of %s, cut at %d", which, cut)
+                .isEqualTo(withoutKeys(wanted.desk()));
+        assertThat(shard.desk().kills().containsAll(wanted.desk().kills()))
+                .as("the switches, cut at %d", cut)
+                .isTrue();
+        assertThat(shard.books()).as("the books of %s, cut at %d", which, cut).containsExactlyEntriesOf(wanted.books());
+    }
+
+    private static Set<Object> withoutKeys(Desk desk) {
+        return rows(desk).stream()
+                .filter(row -> !(row instanceof String))
+                .map(row ->
+                        row instanceof Trader trader ? trader.with(Role.TRADER).withKeyHashes(List.of()) : row)
+                .collect(Collectors.toSet());
     }
 
     /** All that a snapshot stores, so that a new table is compared too. */

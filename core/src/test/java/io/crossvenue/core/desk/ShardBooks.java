@@ -74,6 +74,37 @@ final class ShardBooks {
                 .collect(Collectors.toSet());
     }
 
+    /** What each trader holds on each venue, in every other contract. */
+    Map<String, Long> sizesBeside(List<String> contracts) {
+        Map<String, Long> all = new TreeMap<>();
+        for (String trader : RandomHistory.TRADERS) {
+            for (String contract : ledger.positions().contracts()) {
+                ledger.positions().of(trader, contract).parts().stream()
+                        .filter(part ->
+                                !contracts.contains(contract) && part.cost().size() != 0)
+                        .forEach(part -> all.put(
+                                String.join(" ", trader, contract, part.venue()),
+                                part.cost().size()));
+            }
+        }
+        return all;
+    }
+
+    /** All of each trader's cash, whether its contracts' names have been freed or not. */
+    Map<String, Long> cash() {
+        Map<String, Long> all = new TreeMap<>();
+        for (String trader : RandomHistory.TRADERS) {
+            all.put(trader, ledger.positions().view(trader).retired().cashMicros());
+            for (String contract : ledger.positions().contracts()) {
+                ledger.positions()
+                        .of(trader, contract)
+                        .parts()
+                        .forEach(part -> all.merge(trader, part.cashMicros(), Long::sum));
+            }
+        }
+        return all;
+    }
+
     /** Each trader's lasting total, and the cash of each position. */
     Map<String, Object> money() {
         Map<String, Object> all = new TreeMap<>();

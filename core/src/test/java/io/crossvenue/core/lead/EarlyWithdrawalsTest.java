@@ -1,6 +1,7 @@
 package io.crossvenue.core.lead;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.Fees;
 import io.crossvenue.core.desk.DeskChange;
@@ -30,6 +31,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** What a leader or a venue could not cancel promptly at the expiry is withdrawn before it. */
 @Tag("slow")
@@ -189,13 +192,32 @@ class EarlyWithdrawalsTest {
 
     @Test
     void noBurstOfQuotesOutrunsItsCancelsWhateverTheLimitAndTheirLife() {
+        assertThat(lateBursts(2, 4, 7, 10, 50, 200)).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/query-takes-a-cancels-message.md",
+            withExceptions = MultipleFailuresError.class)
+    void norAtTheLowestLimits() {
+        List<String> late = lateBursts(1, 3, 5);
+
+        assertSoftly(promise -> promise.assertThat(late).isEmpty());
+    }
+
+    private List<String> lateBursts(int... limits) {
         List<String> late = new ArrayList<>();
-        for (int perSec : List.of(10, 50, 200)) {
+        for (int perSec : limits) {
             for (int lifeMillis : List.of(200, 400, 900, 1_500, 3_000, 5_200, 8_000)) {
-                for (int count : List.of(perSec / 2, perSec, 2 * perSec, 8 * perSec)) {
+                for (int count : List.of((perSec + 1) / 2, perSec, 2 * perSec, 8 * perSec)) {
                     shard = withLimit(perSec);
                     ordersAnswered = 0;
                     cancelsAnswered = 0;
+                    if (perSec < 3) {
+                        // A answers no poll for corrections, and their repeats would take every message.
+                        shard.a.guarantees =
+                                new Guarantees(Guarantees.ALL.finalities(), Guarantees.ALL.selfTrades(), true, false);
+                    }
                     shard.waitMillis(2_000);
                     long end = shard.time.wallMicros() + lifeMillis * 1_000L;
                     quote(count, end);
@@ -206,7 +228,7 @@ class EarlyWithdrawalsTest {
                 }
             }
         }
-        assertThat(late).isEmpty();
+        return late;
     }
 
     @Test

@@ -137,10 +137,11 @@ final class VenueFacts {
         }
     }
 
-    /** The simulator has stalled it. That counts as a stall in its own record does. */
+    /** The simulator has stalled it, too briefly to end a connection. So no router needs time to return. */
     void stalled(long from, long until) {
         upset(from);
-        wasAway(from, until);
+        away.add(from, until);
+        unsteady.add(from, until + RETURN_MICROS);
     }
 
     void upset(long t) {

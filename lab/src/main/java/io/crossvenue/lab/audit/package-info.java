@@ -44,7 +44,7 @@
  *
  * <ul>
  *   <li>A venue that was cut off, stalled or halted, or that refused messages under a lowered limit, explains that time
- *       and 3 s more, for orders that used it. So does one that the simulator stalled as it read its clock.
+ *       and 3 s more, for orders that used it. One that the simulator stalled as it read its clock explains only that time.
  *   <li>A venue that held a child or a cancel after reading it explains that time.
  *   <li>A venue that refused a cancel or kept back a reply explains a second and a round trip. A reply that was kept
  *       back explains only a late end.

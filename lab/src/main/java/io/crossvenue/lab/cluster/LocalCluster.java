@@ -113,9 +113,11 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Waits until every running router is caught up and serving, and every shard is in contact with every venue. It gives the word that a long outage needs. */
     public void awaitReady() {
-        if (poll(
-                        START_WITHIN,
-                        () -> Optional.of(statuses()).map(this::reopenIfAsked).filter(this::allReady))
+        if (poll(START_WITHIN, () -> {
+                    List<JsonNode> statuses = statuses();
+                    reopenIfAsked(statuses);
+                    return Optional.of(statuses).filter(this::allReady);
+                })
                 .isEmpty()) {
             throw gaveUpOn("the routers to be ready");
         }
@@ -216,17 +218,17 @@ public final class LocalCluster implements AutoCloseable {
                 .toList();
     }
 
-    /** Plays the operator who runs {@code admin reopen}, if one of these statuses asks for that. Returns them. */
-    List<JsonNode> reopenIfAsked(List<JsonNode> statuses) {
-        statuses.stream()
+    /** Plays the operator who runs {@code admin reopen}, if one of these statuses asks for that. Returns whether one did. */
+    boolean reopenIfAsked(List<JsonNode> statuses) {
+        Optional<JsonNode> asking = statuses.stream()
                 .filter(status -> status.path("awaitsReopen").asBoolean())
-                .findFirst()
-                .ifPresent(status -> calls.start(
-                                "POST", url(status.path("id").asInt()) + "/v1/admin/reopen", operatorKey(), null)
-                        .orTimeout(STATUS_WITHIN_MS, TimeUnit.MILLISECONDS)
-                        .exceptionally(askedAgainNextTime -> null)
-                        .join());
-        return statuses;
+                .findFirst();
+        asking.ifPresent(status -> calls.start(
+                        "POST", url(status.path("id").asInt()) + "/v1/admin/reopen", operatorKey(), null)
+                .orTimeout(STATUS_WITHIN_MS, TimeUnit.MILLISECONDS)
+                .exceptionally(askedAgainNextTime -> null)
+                .join());
+        return asking.isPresent();
     }
 
     String url(int router) {

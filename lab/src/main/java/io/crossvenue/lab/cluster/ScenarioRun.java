@@ -105,6 +105,7 @@ public final class ScenarioRun {
 
     private void watch(CompletableFuture<Void> traded, CompletableFuture<Void> played) {
         CompletableFuture<Boolean> both = traded.thenCombine(played, (first, second) -> true);
+        moreFigures.put("reopened", false);
         boolean faultsRouters =
                 cluster.scenario().events().stream().anyMatch(ScenarioEvent.AtRouters.class::isInstance);
         for (int checks = 1;
@@ -114,8 +115,9 @@ public final class ScenarioRun {
             if (traded.isCompletedExceptionally() || played.isCompletedExceptionally()) {
                 JsonCalls.await(traded.isCompletedExceptionally() ? traded : played);
             }
-            if (faultsRouters) {
-                cluster.reopenIfAsked(cluster.statuses());
+            if (faultsRouters && cluster.reopenIfAsked(cluster.statuses())) {
+                say.accept("A shard has waited for an operator, so the run has given 'admin reopen'.");
+                moreFigures.put("reopened", true);
             }
             if (checks % CHECKS_PER_MEMORY_SAMPLE == 0) {
                 usage.sampleMemory();

@@ -40,8 +40,9 @@ final class Reopener {
         this.story = story;
     }
 
-    /** The operator watches, but gives no word until the result has run. */
+    /** The operator watches, but gives no word until the result has run. An earlier cause explains no new hold. */
     Runnable leave() {
+        hasCause = cluster.routers.stream().anyMatch(SimRouter::awaitsReopen);
         away = true;
         return () -> away = false;
     }

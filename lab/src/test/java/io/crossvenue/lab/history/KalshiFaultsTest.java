@@ -34,6 +34,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The real adapter on a venue that speaks Kalshi's protocol, while routers fail. */
 @Tag("slow")
 class KalshiFaultsTest {
+    private static final String ACTIVATED = """
+            {"type": "market_lifecycle_v2", "msg": {"market_ticker": "C0", "event_type": "activated"}}""";
+
     private final Routers routers = Routers.onKalshi(1);
 
     @Test
@@ -278,6 +281,35 @@ class KalshiFaultsTest {
         routers.play(new VenueEvent.Cut(10.0));
         routers.play(new VenueEvent.FeedFreeze(10.0));
         routers.play(new VenueEvent.CancelByHand(null)); // A reactivation leaves the same order and the same market.
+        routers.runFor(20_000);
+
+        expectOnlyTheOrderToEnd();
+    }
+
+    /** Each of the two signs of a pause can be missed, and a cached read can show it again after its end. */
+    @ParameterizedTest
+    @CsvSource({"true, false", "false, true", "true, true"})
+    void aReactivationEndsOnlyItsOrdersWhateverReadsShow(boolean readsShowThePause, boolean streamed) {
+        AtomicBoolean paused = new AtomicBoolean();
+        AtomicBoolean activated = new AtomicBoolean();
+        restartVenueBehind(answer -> answer.contains("\"type\":\"ok\"") && activated.get()
+                ? ACTIVATED
+                : paused.get() ? inactive(answer) : answer);
+        routers.rest("resting");
+        paused.set(readsShowThePause);
+        routers.runFor(10_000);
+
+        routers.play(new VenueEvent.SetSettings(SettingsChange.ofStatusLag(5_000), null));
+        routers.play(new VenueEvent.SetFaults(Faults.NONE.with(Fault.LOST_REPORT, 1), 0.5));
+        routers.play(new VenueEvent.CancelByHand(null));
+        paused.set(false);
+        activated.set(streamed);
+        routers.runFor(300);
+        activated.set(false);
+        routers.runFor(1_200);
+        paused.set(readsShowThePause);
+        routers.runFor(2_000);
+        paused.set(false);
         routers.runFor(20_000);
 
         expectOnlyTheOrderToEnd();

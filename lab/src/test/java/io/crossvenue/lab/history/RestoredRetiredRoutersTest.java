@@ -84,6 +84,21 @@ class RestoredRetiredRoutersTest {
         assertThat(routers.childrenAtVenue()).isZero();
     }
 
+    @Test
+    void norDoTheyIfTheyWereFrozenOnlyBriefly() {
+        added.forEach(node -> node.host.pause());
+        founders.forEach(Routers.Node::start);
+        routers.reopen();
+
+        added.forEach(node -> node.host.resume());
+        List<CompletableFuture<?>> submits =
+                added.stream().<CompletableFuture<?>>map(this::submitAt).toList();
+
+        routers.await(() -> submits.stream().allMatch(CompletableFuture::isDone));
+        routers.runFor(5_000);
+        assertThat(routers.childrenAtVenue()).isZero();
+    }
+
     private CompletableFuture<?> submitAt(Routers.Node node) {
         return node.send(front -> front.submit(Routers.key("at-" + node.id), Routers.RESTING));
     }

@@ -1,6 +1,7 @@
 package io.crossvenue.lab.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Order;
@@ -20,6 +21,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 @Tag("slow")
 class StreamGapTest {
@@ -110,6 +113,18 @@ class StreamGapTest {
 
         assertThat(heard.messages).containsExactly("gap on 0");
         assertThat(catchUp(heard.live.join()).messages).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/plain-cursor-and-an-unseen-loss.md",
+            withExceptions = MultipleFailuresError.class)
+    void soIsOneIfTheBackupIsOnlySecondsOld() {
+        Cursor saved = loseInARestore(this::enterWithNoChild);
+        routers.awaitReady();
+        Heard heard = catchUp(saved);
+
+        assertSoftly(promise -> promise.assertThat(heard.messages).contains("gap on 0"));
     }
 
     @ParameterizedTest

@@ -40,7 +40,7 @@ class InheritanceTest {
     private static final Position LONG = new Position(4, 10);
 
     private final World world = new World(1);
-    private final List<ReplicaCopy> inherited = new ArrayList<>();
+    private final List<Inheritance.Bequest> inherited = new ArrayList<>();
     private List<Integer> former = FORMER;
     private int late;
 
@@ -51,7 +51,9 @@ class InheritanceTest {
 
         inherit();
 
-        assertThat(inherited).singleElement().satisfies(copy -> {
+        assertThat(inherited).singleElement().satisfies(bequest -> {
+            ReplicaCopy copy = bequest.copy();
+            assertThat(bequest.mayGoOn()).isTrue();
             assertThat(copy.log().last()).isEqualTo(LONG);
             assertThat(copy.log().hardState()).isEqualTo(new HardState(9, 3, List.of(20L, 21L, 12L, 1L)));
         });
@@ -83,7 +85,10 @@ class InheritanceTest {
         giver(0, SHORT, tells(KNOWN.withGeneration(3, 30), SHORT));
         giver(2, LONG, tells(KNOWN, LONG));
 
-        expectNothing();
+        inherit();
+
+        assertThat(inherited).extracting(Inheritance.Bequest::mayGoOn).containsExactly(false);
+        assertThat(late).isOne();
     }
 
     @Test
@@ -133,11 +138,7 @@ class InheritanceTest {
         PeerPort port = port(group);
         CopyClient copies = new CopyClient(group, port, FORMAT, worker(group));
         group.loop()
-                .execute(() -> new Inheritance(group, port, copies, new Heir(1, 7, former), bequest -> {
-                            if (bequest.mayGoOn()) {
-                                inherited.add(bequest.copy());
-                            }
-                        })
+                .execute(() -> new Inheritance(group, port, copies, new Heir(1, 7, former), inherited::add)
                         .start(() -> late++));
         world.runFor(Duration.ofSeconds(5));
     }

@@ -1,0 +1,62 @@
+# Checks that changed with release 0.7.0
+
+A check may be replaced only by one as strict. A model-run reader who wrote none of the changes read every changed line of the existing tests, the audit, the simulator, the simulated venue, the outside check and `.ci/run`, from 4ab8474e to 7c4ec607.
+No scenario changed, and no draw of the campaign was narrowed. The reader wrote the mends below, and nobody else has checked them.
+
+## Weaker, and the product fails the strict form
+
+Each strict form is now [a marked test](tests-of-known-bugs.md).
+
+| Check | Verdict |
+|---|---|
+| `RandomRestoresTest`, once `RandomRepairsTest`: freed names | The old test held sizes and cash to be right after a name was freed. The new one skipped both. [They differ in 49 of 100 histories](bugs/pick-after-a-freed-name.md), always with an alert, which spoke only of costs. `DeskCopiesTest` has one such case, and checks its size. |
+| `EarlyWithdrawalsTest`: bursts | The new test began at 10 messages a second. At two, no child left, because the scripted venue never answers polls for corrections and their repeats took every message. Without those polls it passes, as do four and seven. At one, three and five, [a cancel leaves late](bugs/query-takes-a-cancels-message.md). |
+| `StreamGapTest`: a plain cursor | The marked test lost its mark by gaining 30 s between the backup and the restore. That is the new rule, and stays. The old form still fails, as the known issues say, so it is back with its mark. |
+
+## Weaker, and tightened
+
+| Check | Verdict |
+|---|---|
+| The audit's new excuse, `venueStalled` | Each stall of 1 to 400 ms excused 3 s more, and stalls follow each other within about half a second, so it excused whole runs. A late end or fill is now excused only for the stall itself. The checks of price keep the 3 s. The 61 seeds up to 800, and from 1,001 to 1,010, that stall a venue all pass. |
+| The simulated operator who reopens | Once it had seen any cause, it excused every later hold. It now forgets before `LongOutage` strikes, and the 35 of those seeds with a short outage pass. During trading, and after a restore, one cause still excuses later holds. |
+| `run` plays that operator | It reopened silently, so a scenario could not show that a minority's loss had needed an operator. It now says so and sets `reopened`, which `LabCommandsTest` holds to be false. |
+| `RandomRestoresTest`: traders | It left out traders' rows whenever a shard's version differed, so a shard that failed to catch up excused itself. They are now compared after every catch-up, and switches exactly. After a pick, only keys and roles may differ. |
+| The same test: contracts that an alert names | It skipped whatever the router's own alert named. That must now follow from the dropped revisions. Where an adjustment was only undone, sizes are compared again. |
+| `InheritanceTest` | It ignored every bequest that only a recovery may use, in all six cases. Four must again get none, and one must get exactly that. |
+| `TwoHistoriesTest`: two marked tests | `RestoredRetiredRoutersTest` replaces them under the new rule, but froze the added routers for 30 s longer. The short freeze is back beside it, and no child reaches the venue. That is one course of events: [a moment of trading](long-outages.md#what-is-left) is not ruled out. |
+| `KalshiFaultsTest`: a reactivation | Its three cases of lost reports and cached reads were deleted with the old outcome. They are back with the new one, and pass. |
+| `HttpApiTest` excuses `pickDeskCopy` | No test compared a pick's answer, or a list that has copies, with the API's description. `ForkedDeskCallsTest` now forks a real router by two restores, and does. |
+
+## Weaker, and left so
+
+| Check | Verdict |
+|---|---|
+| `KalshiFaultsTest`: a child that reads show as cancelled, and then as resting | It was deleted with the wait for a cancel's cause. Put back, it fails: the router believes the first read, and the child is still live 30 s later. It stages a venue that takes back an end, which no promise covers. |
+| Seeds that stall routers at their clocks | Each stall is a fault, which excuses 3 s, so these seeds say little about lateness. `CampaignTest` and `EnterByCampaignTest` play them on top of as many others as before, and `OpenSeedsTest`'s two draw none. |
+| Tests of real processes | `awaitReady` reopens if it is asked to. A slow machine can take 30 s over a restart, so only the simulator judges whether that was needed. |
+| The outside check's last wait | The client now waits for its streams' last states, where it gave them 8 s. A state that never comes still fails, and no promise sets that time. `--untimed` is off by default. |
+
+## Rightly replaced by a new rule
+
+| Check | Verdict |
+|---|---|
+| `DeskRepairTest`, three tests of `ContractEndsTest`, and one of `LastWordTest` | They tested the deleted merge. A catch-up must now give the uncut desk and books, and keeps each revision's date. `KillSweepsTest` has the switch that went on and off. |
+| `DeskStopTest`, `DeskModelTest`, `DeskForkTest`, `CutOffCopyTest` | They pick a copy where they repaired, and expect the same keys, switches and money. The alert no longer lists what came back. |
+| `PullOutlivesItsRouterTest`, `PullTest`, `CancelLogTest`, `LoneRouterTest`, `PullCommandTest` | A pull keeps nothing on disk, and calls the desk stopped only after its kill or 30 s. So pulls and stalled disks last longer in these tests, and a new test holds that no pull says so early. New orders must now be refused too, and three marks are gone. A pull whose router dies sooner is promised less than in 0.6.0. |
+| `LeaseTest` | It reopens after outages of 30 s or more. The rest is unchanged. |
+| `KalshiFaultsTest`: closes and reactivations | An unproven cancel must end its order, and leave the desk trading. A new test holds that a close which Kalshi states lets the order go on. |
+| `AuditFilesTest`: a stop that runs out of time | The shortening that it tested is deleted. Every turn of writing, the last included, now stops its costly searches, and a new test holds that every line is still written. |
+
+## As strict
+
+| Check | Verdict |
+|---|---|
+| The tag `slow` | It dropped none. At 70d5a630, dry runs of the four commands with which `.ci/run` runs tests found all 533 test classes of the build between them, `ReleaseIT` included. The browser is still required, and the formatter still checked. |
+| `KalshiRacesTest`, and the other marks that went from `KalshiFaultsTest` and `EarlyWithdrawalsTest` | The faults and the promises are unchanged. |
+| `QuickSubmitsTest` | It waits for ever where it had a second, and now makes the crowd slow on purpose. `RequestFeedTest` holds the real second on virtual time. |
+| `ArchitectureTest` | The core may also use `org.agrona.collections`, which has no I/O, threads or clock. No other list grew. |
+| The simulated venue reads its clock once for each message | That mends the venue, which broke its own deadlines. The audit is unchanged. |
+| `StateCheckTest` | The leader's look-ahead ledger, and the simulator's second ledger, get what its committed one does. The fault and the assertions are unchanged. |
+| `BestPriceTest`, `DeskCommandsTest`, `HttpApiTest`'s stuck order | They find a resting child where they assumed its number, and assert the same of it. |
+| The console's tests | Two end their fault themselves, where it lasted 6 s. Two no longer click a button, since the page now asks by itself. |
+| Versions of formats, `EntrySlicesTest`, `RecoveryRoundsTest`, `KalshiFeedTest`'s adapter, `CampaignTest`'s split | They follow new constants and names. The same seeds run, and more. |
