@@ -81,6 +81,8 @@ class HeldUpRequestsTest {
                     ""),
             new Call("undoAdjustment", "", "booked"),
             new Call("waiveVenue", "", "alder"),
+            new Call("reopen", "", ""),
+            new Call("pickDeskCopy", "{'copy':'0123456789abcdef'}", ""),
             new Call("handOver", "", ""),
             new Call("vouchWithout", "{'router':0}", ""),
             new Call("changePlacement", "{'replicas':3}", ""));

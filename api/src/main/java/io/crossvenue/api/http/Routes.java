@@ -207,7 +207,7 @@ final class Routes {
         operator(GET, "/history", "listChanges", editor::history);
         DeskCopyCalls copies = new DeskCopyCalls(editor);
         operator(GET, "/copies", "listDeskCopies", copies::list);
-        operator(POST, "/copies/pick", "pickDeskCopy", copies::pick);
+        operator(POST, "/copies/pick", "pickDeskCopy", inTime(copies::pick));
         operator(GET, "/limits", "getLimits", risk::limits);
         operator(PATCH, "/limits", "setLimits", risk::setLimits);
         operator(PATCH, "/traders/:trader/limits", "setTraderLimits", risk::setTraderLimits);
@@ -252,7 +252,7 @@ final class Routes {
         operator(GET, "/health", "getHealth", cluster::health);
         operator(GET, "/latency", "getLatency", cluster::latency);
         operator(POST, "/venues/:venue/waiver", "waiveVenue", cluster::waive);
-        operator(POST, "/reopen", "reopen", bare(cluster::reopen));
+        operator(POST, "/reopen", "reopen", inTime(bare(cluster::reopen)));
         operator(POST, "/handover", "handOver", inTime(cluster::handOver));
         add(
                 POST,
