@@ -11,6 +11,8 @@ import io.crossvenue.lab.scenario.ScenarioFile;
 import io.crossvenue.server.Crossvenue;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
@@ -20,6 +22,7 @@ import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.extension.AfterAllCallback;
+import org.junit.jupiter.api.extension.AfterEachCallback;
 import org.junit.jupiter.api.extension.BeforeAllCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
 
@@ -28,7 +31,7 @@ import org.junit.jupiter.api.extension.ExtensionContext;
  * {@code @RegisterExtension}. The market is still and faultless, so books are empty until {@link #setBook}. There are
  * traders T0 to T5, contracts C0 to C19, and the venues alder, birch and cedar with their usual fees and delays.
  */
-public final class TestCluster implements BeforeAllCallback, AfterAllCallback {
+public final class TestCluster implements BeforeAllCallback, AfterEachCallback, AfterAllCallback {
     public static final String STILL_MARKET = """
             traders: 6
             contracts: 20
@@ -36,6 +39,8 @@ public final class TestCluster implements BeforeAllCallback, AfterAllCallback {
             faults: null
             venues: {dogwood: null, elm: null, fir: null}
             """;
+
+    private static final int LOG_LINES_SHOWN = 60;
 
     private final List<String> sets;
     private Path dir;
@@ -52,6 +57,22 @@ public final class TestCluster implements BeforeAllCallback, AfterAllCallback {
         cluster = new LocalCluster(
                 ScenarioFile.parse(STILL_MARKET, "test", sets), dir, Jvms.frugal(Crossvenue.class.getName()), false);
         cluster.start();
+    }
+
+    /** The folder is deleted with the cluster, so a failure shows how each router's log ends. */
+    @Override
+    public void afterEach(ExtensionContext context) throws IOException {
+        if (context.getExecutionException().isEmpty()) {
+            return;
+        }
+        try (DirectoryStream<Path> logs = Files.newDirectoryStream(dir.resolve("logs"), "router*.log")) {
+            for (Path log : logs) {
+                List<String> lines = Files.readAllLines(log, StandardCharsets.ISO_8859_1);
+                lines.stream()
+                        .skip(Math.max(0, lines.size() - LOG_LINES_SHOWN))
+                        .forEach(line -> System.out.println(log.getFileName() + ": " + line));
+            }
+        }
     }
 
     @Override
