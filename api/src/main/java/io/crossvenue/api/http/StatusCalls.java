@@ -4,6 +4,7 @@ import io.crossvenue.api.ApiThread;
 import io.crossvenue.api.json.HealthJson;
 import io.crossvenue.api.json.Words;
 import io.crossvenue.api.metrics.Metrics;
+import io.crossvenue.core.Refusal;
 import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskCopies;
@@ -74,6 +75,12 @@ final class StatusCalls {
 
     CompletableFuture<HttpAnswer> ready(HttpCall call) {
         Front front = apiThread.front();
+        Query query = call.query("for");
+        if (query.has("for")) {
+            Refusal.require(query.text("for").equals("cancels"), "for must be cancels, or be left out");
+            return answer(front.anyLeaderInReach() || apiThread.serves() ? "" : "no shard has a leader in reach")
+                    .now();
+        }
         return lastReady.answer(front.flooded() && front.ready(), this::checkReady);
     }
 
@@ -82,8 +89,11 @@ final class StatusCalls {
     }
 
     private HttpAnswer readiness(List<Front.ReplicaView> replicas, boolean allServe) {
-        String why = allServe && apiThread.front().ready() ? whyNotReady(replicas) : "a shard has no leader in reach";
-        return why.isEmpty() ? HttpAnswer.text("ready\n") : new Problem(RefusalCode.UNAVAILABLE, why).answer();
+        return answer(allServe && apiThread.front().ready() ? whyNotReady(replicas) : "a shard has no leader in reach");
+    }
+
+    private static HttpAnswer answer(String whyNot) {
+        return whyNot.isEmpty() ? HttpAnswer.text("ready\n") : new Problem(RefusalCode.UNAVAILABLE, whyNot).answer();
     }
 
     /**

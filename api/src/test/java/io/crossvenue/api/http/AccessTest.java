@@ -189,6 +189,17 @@ class AccessTest {
     }
 
     @Test
+    void aRouterIsReadyForCancelsWhileOnlyNewOrdersAreRefused() {
+        server.front.awaitsReopen = true;
+        assertThat(server.get("/v1/ready", "").statusCode()).isEqualTo(503);
+        assertThat(server.get("/v1/ready?for=cancels", "").statusCode()).isEqualTo(200);
+        assertThat(server.get("/v1/ready?for=orders", "").body()).contains("for must be cancels");
+
+        server.front.ready = false;
+        assertThat(server.get("/v1/ready?for=cancels", "").statusCode()).isEqualTo(503);
+    }
+
+    @Test
     void theStatusAsksForAReopenOnlyOnceItsReplicasAreReady() throws IOException {
         server.front.awaitsReopen = true;
         ReplicaStatus empty = new ReplicaStatus("recovering", 0, -1, 0, false, "a replica that has a log");
