@@ -11,7 +11,7 @@ Up to 0.6.0 the adapter inferred the cause: from a cancel that it had sent, a gr
 A cancelled resting child's size is routed again only on proof that no person cancelled it:
 
 - Kalshi's answer to this session's `DELETE` is a 200 that names this order, with `reduced_by` above 0. A cancel of an order that has ended gets 404. The id is checked because Kalshi's changelog of May 2026 admits answers with another order's figures.
-- It ended at or after its expiry, or in the instant when it was made.
+- It ended at or after its expiry, or in the instant when it was made, [unless it was seen resting](bugs/kalshi-cancel-in-a-childs-first-millisecond.md).
 - Kalshi's stream names one of its own causes, such as `CloseCancel`.
 
 Any other cancel is `unexplained`, and ends its order even if the log holds a cancel of ours. If the stream reports the end while a `DELETE` is unanswered, the report waits for that answer, for at most a second. Meanwhile a query about the child is unclear, and a list settles nothing.
@@ -38,3 +38,13 @@ Any other cancel is `unexplained`, and ends its order even if the log holds a ca
 - If the answer is lost, the child's end is booked about a second later. The first version waited the 5 s that any request gets. With two venues on Kalshi's protocol, seed 9 of 24 in the campaign then ended an expired order 3.9 s late.
 - A lost resting child is shut out a commit and a round trip later, and at worst half a second later. It costs up to 20 cancels, which is four orders' worth of tokens.
 - If both streams miss a close or a pause while a router is out of touch, the desk stops.
+
+How many orders a failover ends was measured in the simulator, with 60 resting orders, a venue whose delay has a median of 20 ms and a p99 of 60 ms, and the leader killed. The desk never stopped.
+
+| Amendments a second | Orders ended in 20 failovers |
+|--:|--:|
+| 0 | 0 |
+| 5 | 4 |
+| 20 | 21 |
+
+That is about 50 ms of amendments for each failover.

@@ -13,3 +13,13 @@ An event's scheduled fee was never read at all, and counted only once the stream
 **Cost.** One more read every 15 s for each router, and that second reading. No reading helps with a change of which Kalshi gives under 15 s of notice, until the next list: only the configured fee covers that.
 
 **Test.** `KalshiRacesTest.ScheduledFee`, and `KalshiFeedTest.aScheduledFeeCountsThoughTheFeedWasAwayAtItsTime` with the three tests after it.
+
+## What the fix missed
+
+A model-run tester found two more ways to miss a change that had 15 s of notice. Both take a read that fails or is slow.
+
+- The lists were read every 15 s and a failed read was not repeated, so the change counted up to 15 s late. They are now read every 12 s, and a failure is repeated after 1, 2, 4 and 8 s.
+- A feed that returned within five minutes showed its books with the old fees, although a change could have been announced and have begun meanwhile. Now, if the last list is over 15 s old, a series' fee waits for the next list and an event is read again.
+  To forget every reading was rejected, since series are read one at a time, four a second. Events are read 50 at a time.
+
+The tests are `KalshiFeedTest.aFeeWithFifteenSecondsOfNoticeCountsOnTimeThoughAReadFails` and the two after it. `pastChangesAreAskedForToo` checks `show_historical`.

@@ -8,3 +8,16 @@
 
 **Test.** The first two of `KalshiRulesTest`.
 The case that first showed it on real processes sells into the child a second after the decrease, and the router has now cancelled it by then. A copy that holds the router's cancel back until that sale fails on 0.6.0 with the same quarantine, and passes now.
+
+**The copy, checked by a model that did not write it.** It is as strict as the original. It adds two things and removes none: the proxy holds each `DELETE` of an order until 0.3 s after the sale (for 4 s at most), and the case fails if nothing filled. The control is unchanged.
+
+| Case | Code | Result, one run each |
+|---|---|---|
+| The original | Fixed | An `IndexError` before any check, since no child is left to sell into |
+| The original without its sale | Fixed | It passes: nothing rests, the order has ended with `operator`, and the venue trades |
+| The copy | 0.6.0 | It fails: the venue is quarantined, as it "called it filled at 40 of 100" |
+| The copy | Fixed | It passes, with 40 filled |
+
+So the original fails only because it assumes a fix that leaves the reduced child resting for a second.
+
+**What the fix missed.** A list can end a cancelled child too, and it skipped this report. If only the answer to the router's cancel showed the reduction, and a list showed the end first, the whole 100 was routed again. A page now reports the smaller size first. The second case of `aReductionThatOnlyTheAnswerToACancelShowsEndsItsOrder` failed before that.

@@ -29,6 +29,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -40,6 +41,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The adapter's feed alone, on a still market whose changes trail the engine. */
 class KalshiFeedTest implements FeedSession.Listener {
     private static final int MARKETS = 3_000;
+    private static final String SERIES_DOUBLES =
+            "\"series_ticker\": \"SIM\", \"fee_type\": \"quadratic\", \"fee_multiplier\": 2";
 
     private final World world = new World(1);
     private final VenueConfig config = PlainVenues.configOf(
@@ -49,6 +52,8 @@ class KalshiFeedTest implements FeedSession.Listener {
     private final Venue venue = new Venue(world.machine("alder").start(), config);
     private final KalshiAdapter adapter = new KalshiAdapter(SigningKey.ofPem(DeskKey.privatePem(config)));
     private final List<Long> caughtUpAtEachChange = new ArrayList<>();
+    private final List<ListingTerms> allTerms = new ArrayList<>();
+    private final List<String> requests = new ArrayList<>();
     private final List<Integer> resolved = new ArrayList<>();
     private final List<Boolean> halts = new ArrayList<>();
     private final Map<Integer, SymbolState> states = new HashMap<>();
@@ -288,8 +293,7 @@ class KalshiFeedTest implements FeedSession.Listener {
     void aSeriesFeeWithNoNoticeCountsAfterTheNextListOfChanges() {
         open();
         long atMicros = world.wallMicros();
-        String change = "\"series_ticker\": \"SIM\", \"fee_type\": \"quadratic\", \"fee_multiplier\": 2";
-        rewrite = answer -> listing(answer, "series_fee_change_arr", change, atMicros);
+        rewrite = answer -> listing(answer, "series_fee_change_arr", SERIES_DOUBLES, atMicros);
 
         world.runFor(Duration.ofSeconds(15));
 
@@ -297,10 +301,69 @@ class KalshiFeedTest implements FeedSession.Listener {
     }
 
     @Test
+    void pastChangesAreAskedForToo() {
+        open();
+
+        assertThat(requests)
+                .filteredOn(request -> request.contains("/series/fee_changes"))
+                .isNotEmpty()
+                .allMatch(request -> request.contains("?show_historical=true "));
+    }
+
+    /** The change is announced just after one read of the list, and the next read fails. */
+    @Test
+    void aFeeWithFifteenSecondsOfNoticeCountsOnTimeThoughAReadFails() {
+        open();
+        long atMicros = world.wallMicros() + 15_000_000;
+        AtomicInteger reads = new AtomicInteger();
+        rewrite = answer -> answer.contains("series_fee_change_arr") && reads.incrementAndGet() == 1
+                ? answer.replace("200 OK", "503 No")
+                : listing(answer, "series_fee_change_arr", SERIES_DOUBLES, atMicros);
+
+        world.runFor(Duration.ofSeconds(15));
+
+        assertThat(terms.get(0).fee().taker().quadratic()).isEqualTo(140_000);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            "fee_multiplier":[0-9.]+ | "fee_multiplier":2
+            "series_ticker":"SIM"    | "series_ticker":"SIM","fee_multiplier_override":2
+            """)
+    void aFeeThatWasAnnouncedAndBeganWhileTheFeedWasAwayCountsFromItsFirstBook(String before, String after) {
+        open();
+        feed.close();
+        world.runFor(Duration.ofSeconds(60));
+        long readsFailUntilMicros = world.wallMicros() + 1_500_000;
+        rewrite = answer -> world.wallMicros() < readsFailUntilMicros && answer.matches("(?s).*(series|fee_change).*")
+                ? answer.replace("200 OK", "503 No")
+                : answer.replaceFirst(before, after);
+        allTerms.clear();
+
+        open();
+        world.runFor(Duration.ofSeconds(2));
+
+        assertThat(allTerms).extracting(each -> each.fee().taker().quadratic()).containsOnly(140_000L);
+    }
+
+    /** Series are read one at a time, so a long break must not make all their markets wait for that. */
+    @Test
+    void theListOfChangesSparesAReturningFeedItsWaitForEachSeries() {
+        open();
+        feed.close();
+        world.runFor(Duration.ofSeconds(60));
+        rewrite = answer -> answer.contains("{\"series\":") ? answer.replace("200 OK", "503 No") : answer;
+        states.clear();
+
+        open();
+
+        assertThat(states).containsEntry(0, SymbolState.OPEN);
+    }
+
+    @Test
     void aWithdrawnChangeNeverCounts() {
         long atMicros = world.wallMicros() + 20_000_000;
-        String change = "\"series_ticker\": \"SIM\", \"fee_type\": \"quadratic\", \"fee_multiplier\": 2";
-        rewrite = answer -> listing(answer, "series_fee_change_arr", change, atMicros);
+        rewrite = answer -> listing(answer, "series_fee_change_arr", SERIES_DOUBLES, atMicros);
         open();
         ListingTerms before = terms.get(0);
 
@@ -377,7 +440,9 @@ class KalshiFeedTest implements FeedSession.Listener {
         VenueAccess access = new VenueAccess(
                 address,
                 loop,
-                KalshiFront.rewritingAnswers(host.network(null), answer -> rewrite.apply(answer)),
+                KalshiFront.rewritingAnswers(
+                        KalshiFront.readingRequests(host.network(null), requests::add),
+                        answer -> rewrite.apply(answer)),
                 "",
                 loop::wallMicros);
         loop.execute(() -> feed = adapter.openFeed(access, this));
@@ -419,6 +484,7 @@ class KalshiFeedTest implements FeedSession.Listener {
     @Override
     public void terms(int key, ListingTerms latest) {
         terms.put(key, latest);
+        allTerms.add(latest);
     }
 
     @Override

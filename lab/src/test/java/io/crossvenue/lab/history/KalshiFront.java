@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -35,6 +36,30 @@ final class KalshiFront {
         return FaultyAdapter.proxy(Network.class, (proxy, method, given) -> {
             given[2] = new KalshiFront(rule).before((Connection.Handler) given[2]);
             return method.invoke(network, given);
+        });
+    }
+
+    /** The reader gets all that is sent on new connections. */
+    static Network readingRequests(Network network, Consumer<String> reader) {
+        return FaultyAdapter.proxy(Network.class, (proxy, connect, dialled) -> {
+            Object handler = dialled[2];
+            dialled[2] = FaultyAdapter.proxy(Connection.Handler.class, (same, method, given) -> {
+                if (method.getName().equals("opened")) {
+                    given[0] = readingSends((Connection) given[0], reader);
+                }
+                return method.invoke(handler, given);
+            });
+            return connect.invoke(network, dialled);
+        });
+    }
+
+    private static Connection readingSends(Connection connection, Consumer<String> reader) {
+        return FaultyAdapter.proxy(Connection.class, (proxy, method, given) -> {
+            if (method.getName().equals("send")) {
+                reader.accept(
+                        ISO_8859_1.decode(((ByteBuffer) given[0]).duplicate()).toString());
+            }
+            return method.invoke(connection, given);
         });
     }
 

@@ -49,15 +49,17 @@ class KalshiRulesTest {
         assertThat(routers.trade("next", 10).filled()).isEqualTo(10_00);
     }
 
-    @Test
-    void aReductionThatOnlyTheAnswerToACancelShowsEndsItsOrder() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aReductionThatOnlyTheAnswerToACancelShowsEndsItsOrder(boolean onlyAListShowsTheEnd) {
         connect(routers, Map.of());
         routers.rest("resting");
-        rewrite = answer -> answer.replace("reduced_by\":\"100.00", "reduced_by\":\"40.00");
+        rewrite = answer -> (onlyAListShowsTheEnd ? withOrdersOnlyInLists(answer) : answer)
+                .replace("reduced_by\":\"100.00", "reduced_by\":\"40.00");
 
         OrderRef order = new OrderRef.ByKey(Routers.key("resting"));
         var unused = routers.send(front -> front.amend(Routers.ANN, order, new Amendment("lower", 0, 3_900)));
-        routers.runFor(3_000);
+        routers.runFor(onlyAListShowsTheEnd ? 90_000 : 3_000);
 
         assertThat(routers.order("resting").stop()).isEqualTo(Stop.OPERATOR);
         assertThat(routers.childrenAtVenue()).isOne();
@@ -148,6 +150,12 @@ class KalshiRulesTest {
         assertThat(routers.order("buy").children())
                 .extracting(child -> child.intent().price())
                 .containsExactly(price);
+    }
+
+    private static String withOrdersOnlyInLists(String answer) {
+        return answer.contains("{\"order\":")
+                ? answer.replace("200 OK", "503 No")
+                : answer.replace("user_order\"", "lost\"");
     }
 
     private void connectToATaperedMarket() {

@@ -13,36 +13,50 @@ import java.util.function.BiConsumer;
 
 /** Reads the changes that Kalshi has scheduled to its series' and events' fees. The stream gives no notice of them. */
 final class FeeChanges {
-    private static final long READ_EVERY_NS = 15_000 * Time.MILLIS;
+    /** A change with this much notice counts on time. */
+    static final long NOTICE_MICROS = 15_000_000;
+
+    /** It leaves time within that notice to repeat a read that fails. */
+    private static final long READ_EVERY_NS = 12_000 * Time.MILLIS;
+
+    private static final long FIRST_RETRY_NS = 1_000 * Time.MILLIS;
     private static final int PAGE = 1_000;
     private static final int PAGES_MAX = 50;
 
     private final Loop loop;
     private final RestPool reads;
     private final BiConsumer<Level, List<Change>> listed;
-    private long nextReadNs;
+    private final Pace series;
+    private final Pace events;
 
     /** @param listed hears each whole list */
     FeeChanges(Loop loop, RestPool reads, BiConsumer<Level, List<Change>> listed) {
         this.loop = loop;
         this.reads = reads;
         this.listed = listed;
-        nextReadNs = loop.nowNs();
+        series = new Pace(loop.nowNs());
+        events = new Pace(loop.nowNs());
     }
 
     void readIfDue() {
-        if (loop.nowNs() - nextReadNs >= 0) {
-            nextReadNs = loop.nowNs() + READ_EVERY_NS;
-            // Past changes too, since one may have come and gone between two reads. Events have no such list, but the
-            // stream tells of theirs.
-            reads.get(RestPool.uri("/series/fee_changes", "show_historical", true), answer -> {
-                if (answer.ok() && answer.body().has("series_fee_change_arr")) {
-                    listed.accept(
-                            Level.SERIES, changes(Level.SERIES, answer.body().path("series_fee_change_arr")));
-                }
-            });
+        if (series.takeTurn()) {
+            readSeries();
+        }
+        if (events.takeTurn()) {
             readEvents("", 1, new ArrayList<>());
         }
+    }
+
+    /** Past changes too, since one may have come and gone between two reads. Events have no such list, but the stream tells of theirs. */
+    private void readSeries() {
+        reads.get(RestPool.uri("/series/fee_changes", "show_historical", true), answer -> {
+            if (answer.ok() && answer.body().has("series_fee_change_arr")) {
+                series.succeeded();
+                listed.accept(Level.SERIES, changes(Level.SERIES, answer.body().path("series_fee_change_arr")));
+            } else {
+                series.failed();
+            }
+        });
     }
 
     private void readEvents(String cursor, int page, List<Change> soFar) {
@@ -51,10 +65,13 @@ final class FeeChanges {
                 soFar.addAll(changes(Level.EVENT, answer.body().path("event_fee_changes")));
                 String next = answer.body().path("cursor").asText("");
                 if (next.isEmpty()) {
+                    events.succeeded();
                     listed.accept(Level.EVENT, soFar);
                 } else if (page < PAGES_MAX) {
                     readEvents(next, page + 1, soFar);
                 }
+            } else {
+                events.failed();
             }
         });
     }
@@ -69,5 +86,32 @@ final class FeeChanges {
             }
         }
         return changes;
+    }
+
+    /** When one list is next read. Failures are repeated at doubling intervals, up to the usual one. */
+    private final class Pace {
+        private long dueNs;
+        private long retryNs = FIRST_RETRY_NS;
+
+        Pace(long dueNs) {
+            this.dueNs = dueNs;
+        }
+
+        boolean takeTurn() {
+            boolean due = loop.nowNs() - dueNs >= 0;
+            if (due) {
+                dueNs = loop.nowNs() + READ_EVERY_NS;
+            }
+            return due;
+        }
+
+        void succeeded() {
+            retryNs = FIRST_RETRY_NS;
+        }
+
+        void failed() {
+            dueNs = loop.nowNs() + retryNs;
+            retryNs = Math.min(2 * retryNs, READ_EVERY_NS);
+        }
     }
 }

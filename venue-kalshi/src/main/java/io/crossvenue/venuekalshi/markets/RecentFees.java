@@ -7,6 +7,7 @@ import io.crossvenue.core.money.Rounding;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.Collection;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -14,12 +15,13 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What Kalshi has said of its fees: the last read of each series and event, and their changes, past and scheduled. The fee at any time
- * follows from those. It outlasts a feed's connection, so the next shows its markets at once, and misses no change. Times are the venue's.
+ * follows from those. It outlasts a feed's connection, so the next shows its markets soon, and misses no change. Times are the venue's.
  */
 public final class RecentFees {
     static final long FRESH_MICROS = 300_000_000;
@@ -32,6 +34,10 @@ public final class RecentFees {
 
     private final Map<Subject, Reading> readings = new HashMap<>();
     private final Map<Subject, NavigableMap<Long, Rate>> changes = new HashMap<>();
+    private final Map<Level, Long> listedMicros = new EnumMap<>(Level.class);
+
+    /** Readings of series that count again once a list has shown what has changed since. */
+    private final Map<Subject, Reading> awaitingList = new HashMap<>();
 
     /** A fee belongs to a series, and an event may override it. */
     enum Level {
@@ -66,8 +72,19 @@ public final class RecentFees {
     /** @param series that of an event, if the API gives one */
     private record Reading(Rate rate, @Nullable Subject series, long askedMicros) {}
 
+    /** For a new connection. If the last list is old, a change may have been announced and have begun since. No list shows an event's past. */
     synchronized void forgetStaleReadings(long nowMicros) {
-        readings.values().removeIf(reading -> Math.abs(nowMicros - reading.askedMicros) >= FRESH_MICROS);
+        Predicate<Reading> old = reading -> Math.abs(nowMicros - reading.askedMicros) >= FRESH_MICROS;
+        readings.entrySet().removeIf(each -> {
+            Level level = each.getKey().level;
+            long sureMicros = Math.max(each.getValue().askedMicros, listedMicros.getOrDefault(level, 0L));
+            boolean doubtful = nowMicros - sureMicros > FeeChanges.NOTICE_MICROS;
+            if (doubtful && level == Level.SERIES) {
+                awaitingList.put(each.getKey(), each.getValue());
+            }
+            return doubtful || old.test(each.getValue());
+        });
+        awaitingList.values().removeIf(old);
     }
 
     /** A missing node says that the API does not list the subject, which undoes no earlier reading. */
@@ -93,6 +110,12 @@ public final class RecentFees {
      */
     synchronized Set<Subject> listed(Level level, Collection<Change> listed, long nowMicros) {
         Set<Subject> news = new HashSet<>();
+        listedMicros.put(level, nowMicros);
+        if (level == Level.SERIES) {
+            awaitingList.forEach(readings::putIfAbsent);
+            news.addAll(awaitingList.keySet());
+            awaitingList.clear();
+        }
         Set<Change> standing = Set.copyOf(listed);
         changes.forEach((subject, byTime) -> byTime.entrySet().removeIf(each -> {
             Change change = new Change(subject, each.getKey(), each.getValue());

@@ -2,6 +2,7 @@ package io.crossvenue.venuekalshi.orders;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.crossvenue.adapter.OrderSession;
+import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.venue.StatusPage;
 import io.crossvenue.venuekalshi.link.RestAnswer;
 import io.crossvenue.venuekalshi.link.RestPool;
@@ -151,6 +152,10 @@ final class AccountLists {
         }
 
         void send(String nextCursor) {
+            // A page can end a cancelled child, and gives no size for it.
+            listed.values().stream()
+                    .filter(order -> order.state() == ChildState.CANCELLED)
+                    .forEach(order -> news.reportIfSmaller(order, reads.nowMicros(), router));
             router.statusPage(new StatusPage(
                     requestId,
                     reads.nowMicros(),

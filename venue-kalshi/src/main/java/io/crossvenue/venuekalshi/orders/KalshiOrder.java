@@ -48,7 +48,7 @@ record KalshiOrder(
                 KalshiJson.size(json, "fill_count_fp"),
                 KalshiJson.size(json, "remaining_count_fp"),
                 json.path("order_group_id").asText(""),
-                state == ChildState.CANCELLED ? reason(json, createdMicros, updatedMicros) : "",
+                state == ChildState.CANCELLED ? reason(json, updatedMicros) : "",
                 createdMicros,
                 updatedMicros);
     }
@@ -56,6 +56,11 @@ record KalshiOrder(
     /** It was cancelled, and Kalshi does not say why. */
     boolean unexplained() {
         return reason.equals(VenueReport.Found.UNEXPLAINED);
+    }
+
+    /** So has a child that never rested, and one that was cancelled within the same millisecond. */
+    boolean endedAsItWasMade() {
+        return updatedMicros != 0 && updatedMicros == createdMicros;
     }
 
     /** A fill, from a read or from the stream. */
@@ -74,8 +79,8 @@ record KalshiOrder(
         return KalshiJson.text(json, json.has("trade_id") ? "trade_id" : "fill_id");
     }
 
-    /** Only the stream gives a reason. A read shows an expiry by its time, and an order that never rested by its having no later change. */
-    private static String reason(JsonNode json, long createdMicros, long endedMicros) {
+    /** Only the stream gives a reason. A read shows an expiry by its time. */
+    private static String reason(JsonNode json, long endedMicros) {
         long expiry = time(json, "expiration_ts_ms", "expiration_time");
         return switch (json.path("last_update_reason").asText("")) {
             case "SelfTradeCancel" -> "self-trade";
@@ -84,10 +89,7 @@ record KalshiOrder(
             case "HaltCancel" -> "halted";
             case "PostOnlyCrossCancel" -> "would-take";
             case "MarginCancel", "ReduceOnlyCancel", "SettlementBoundsCancel" -> "";
-            default ->
-                expiry > 0 && endedMicros >= expiry
-                        ? "expired"
-                        : endedMicros != 0 && endedMicros == createdMicros ? "" : VenueReport.Found.UNEXPLAINED;
+            default -> expiry > 0 && endedMicros >= expiry ? "expired" : VenueReport.Found.UNEXPLAINED;
         };
     }
 

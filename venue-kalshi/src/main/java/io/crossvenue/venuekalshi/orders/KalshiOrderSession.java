@@ -253,7 +253,9 @@ public final class KalshiOrderSession implements OrderSession {
         ChildState state = KalshiJson.size(body, "remaining_count") > 0
                 ? ChildState.WORKING
                 : filled == child.sizeHundredths() ? ChildState.FILLED : ChildState.CANCELLED;
-        children.found(children.clientId(child.childId()), KalshiJson.text(body, "order_id"), state.ended());
+        KnownChildren.Known known =
+                children.found(children.clientId(child.childId()), KalshiJson.text(body, "order_id"), state.ended());
+        known.rested |= state == ChildState.WORKING;
         if (state.ended()) {
             groups.ended(child);
         }

@@ -35,6 +35,10 @@ final class KnownChildren {
         Runnable cancelWhenFound;
 
         boolean sentHere;
+
+        /** Kalshi has shown it resting, so a person could have cancelled it. */
+        boolean rested;
+
         int cancelsUnanswered;
 
         /** Its whole size, as the router last gave it or was told it; 0 if neither has happened. */

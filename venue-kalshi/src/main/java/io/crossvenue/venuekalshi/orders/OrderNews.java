@@ -47,6 +47,7 @@ final class OrderNews {
     KnownChildren.Known learn(KalshiOrder order) {
         KnownChildren.Known child =
                 children.found(order.clientId(), order.orderId(), order.state().ended());
+        child.rested |= order.state() == ChildState.WORKING;
         if (children.hasEnded(child)) {
             groups.spent.ended(order.group(), child.childId);
         } else if (!order.group().isEmpty()) {
@@ -60,13 +61,19 @@ final class OrderNews {
     }
 
     private String reason(KalshiOrder order) {
-        return order.unexplained() && learn(order).removedHere > 0 ? VenueReport.Found.REQUESTED : order.reason();
+        KnownChildren.Known child = learn(order);
+        if (!order.unexplained()) {
+            return order.reason();
+        } else if (child.removedHere > 0) {
+            return VenueReport.Found.REQUESTED;
+        }
+        return order.endedAsItWasMade() && !child.rested ? "" : VenueReport.Found.UNEXPLAINED;
     }
 
     /** Whether the answer to a cancel may yet prove that this session removed the order. The router must not hear of its end until then. */
     boolean proofAwaited(KalshiOrder order) {
         KnownChildren.Known child = learn(order);
-        if (!order.unexplained() || child.removedHere > 0 || child.cancelsUnanswered == 0) {
+        if (!reason(order).equals(VenueReport.Found.UNEXPLAINED) || child.cancelsUnanswered == 0) {
             return false;
         }
         child.proofDueNs = Objects.requireNonNullElse(child.proofDueNs, loop.nowNs() + PROOF_AWAITED_NS);
