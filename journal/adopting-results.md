@@ -60,3 +60,28 @@ The last two are `LedgerBenchmark`'s orders with positions kept, for 300 traders
 - The second ledger had 11% of the samples in a profile of 12 seeds. It has since stopped comparing each order three times.
 - Seven omissions were planted, and each failed a campaign of at most six seeds: the last number, the last trade's time, the contract's sums, older trades, a new child, an alert and a new venue. The last crashed the leader before the comparison could name it. `SecondLedgerTest` keeps two omissions.
 - `AdoptionTest` found one difference. If an entry ended an order and also evicted it, its superseded versions were all reported as changes, and adopting skips some. No leader makes such an entry, since it evicts only what is archived. `OrderTable.isNewest` now handles it.
+
+## Timed on real processes
+`321949c0` (before) and `d904c57d` (after) took turns, the older first, on one virtual machine with 32 AMD EPYC cores that ran nothing else.
+The later commit has both the patched rows and the adopted results. The other commits between them change Kalshi's rules (with the core's price grid), the simulator, tests and the journal, and do no work on speed.
+
+```sh
+./crossvenue run scenarios/big-night.yaml --set durationSec=42 --seed 660201 --out runs/night
+./crossvenue breakdown runs/night --parts 0..10,10..15,32..37
+```
+
+No run was repeated or left out, and all six audits were clean. Times are ms to done. The parts are the calm, the first rush, and the rush with the leader's death.
+"Withheld" is the time that the machine's cores waited for the host's. Each run used 1,550 to 1,720 s of CPU. Surplus is in cents for each `ioc` contract ordered.
+
+| Seed | Code | p50 / p90 / p99 | p99 of the three parts | Refused | `ioc` size filled | Surplus | Children an order | Hot leader when calm, %: computing / kernel / idle | Withheld, s |
+|---|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| 660201 | Before | 25 / 241 / 851 | 76 / 1,323 / 437 | 0 | 93.4% | 2.549 | 1.485 | 66 / 15 / 19 | 80 |
+| | After | 23 / 76 / 273 | 74 / 206 / 428 | 0 | 93.5% | 2.522 | 1.480 | 56 / 20 / 24 | 4 |
+| 660202 | Before | 25 / 366 / 1,750 | 71 / 2,513 / 501 | 2 | 94.6% | 2.671 | 1.461 | 63 / 15 / 22 | 59 |
+| | After | 27 / 108 / 266 | 244 / 303 / 329 | 0 | 94.7% | 2.602 | 1.483 | 57 / 19 / 19 | 126 |
+| 660203 | Before | 26 / 384 / 1,471 | 79 / 2,192 / 686 | 2 | 93.6% | 2.486 | 1.510 | 69 / 15 / 16 | 82 |
+| | After | 26 / 578 / 2,197 | 84 / 3,518 / 377 | 4 | 94.1% | 2.540 | 1.508 | 60 / 19 / 20 | 51 |
+
+**These runs do not say how much adopting gains.** The median p99 fell from 1,471 ms to 273, but the worst rose from 1,750 to 2,197. The host withheld over 50 s from five of the six runs, so no pair is a fair comparison.
+
+The one quiet run had the change. Its first rush had a p99 of 206 ms, and the hot leader was still idle for only 2% of that rush. There is no quiet run without the change to set beside it.
