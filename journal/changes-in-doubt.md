@@ -39,4 +39,10 @@ With both followers paused for 50 s on real processes, the amendment stayed *In 
 
 Chromium 156 has the fault that [aiohttp had](bugs/q1-saved-cancel-called-refused.md), and for POST too. A stand-in server closed a kept connection in place of an answer. It got the POST twice, and the page saw only the second answer, a 503. A page can neither count copies nor ask for a new connection.
 
-Calling every 503 a doubt would be right, but then each order for a shard that is down would lock the ticket until that shard returned. So only `no-leader` is a doubt, and only if every shard had a leader when the request left. That covers a leader that dies behind a TCP balancer. The rest is in the known issues.
+The first fix called `no-leader` a doubt only if every shard had a leader when the request left, so that an order for a shard that was down would not lock the ticket. That still called a saved change refused after an overload, or when a second shard was down.
+
+Now one rule decides. A leader looks for an earlier copy before it judges a change, so a verdict on the change proves that no copy was saved. Verdicts are a 4xx other than 401, 403 and 429, and the codes `too-fast`, `no-venue` and `awaits-reopen`. Every other answer is about the router or the key, and leaves a doubt. `no-capacity` is among those, since a router's own limits give it too.
+
+The cost is that an order for a shard that is down holds the ticket until the shard returns, or until the user presses *Stop asking*, which shows after 18 s. A kill with no leader now says "not confirmed" in place of "Nothing was killed", and is repeated for those 18 s. Both show the router's cause from the first answer on.
+
+A verdict speaks of what has been saved. If a proxy breaks the connection and yet holds the first copy, that copy can arrive after the verdict, and enters if the limit has been lifted and its 15 s have not passed. Ruling that out would make every ordinary refusal wait for those 15 s.

@@ -1,4 +1,4 @@
-// What everyone must know on every page: whether the screen is live, and whether a kill switch is on.
+// What everyone must know on every page: whether the screen is live, and whether a kill switch or an outage stops trading.
 
 import { get } from "./net/api.js";
 import { Poll } from "./net/poll.js";
@@ -16,6 +16,12 @@ const TROUBLE = {
 
 let liveAt = 0;
 
+/** Says that a shard waits for `admin reopen`; else "". */
+export const reopenWait = () =>
+  routers.reach !== "unreachable" && routers.status.awaitsReopen
+    ? "After a long outage, new orders are refused until an operator runs: crossvenue admin reopen"
+    : "";
+
 /** @param {boolean} streamLive */
 export function showConnection(streamLive) {
   const live = streamLive && routers.reach === "serving";
@@ -26,6 +32,7 @@ export function showConnection(streamLive) {
   byId("connection").className = `state ${live ? "good" : "warn"}`;
   say(byId("connection"), live ? `Live on router ${routers.status.id}` : starting ? "Connecting" : label);
   say(byId("stale-banner"), live || starting ? "" : `${cause} ${since}`);
+  say(byId("reopen-banner"), reopenWait());
   (live ? markFresh : markStale)(byId("blotter"));
 }
 

@@ -4,9 +4,9 @@ import { attempt, get, path } from "./net/api.js";
 import { doubts } from "./net/doubts.js";
 import { routers } from "./net/routers.js";
 import { closeResult } from "./positions/close-orders.js";
-import { isOpen, NEVER_ENTERED } from "./trade/words.js";
+import { isOpen } from "./trade/words.js";
 import { button, byId, fill, tag } from "./ui/dom.js";
-import { capitalised } from "./ui/format.js";
+import { capitalised, count } from "./ui/format.js";
 
 /** @typedef {import("./net/doubts.js").Doubt} Doubt */
 /** @typedef {import("./net/api.js").ApiError} ApiError */
@@ -63,20 +63,25 @@ async function askAbout(doubt, orders) {
   try {
     const repeat = { body: doubt.body, headers: { ...headers, ...(doubt.body?.clientOrderId && { "Crossvenue-May-Repeat": "true" }) } };
     const order = orderId ? await get(path`/v1/orders/${orderId}`) : (await attempt(doubt.method, doubt.path, repeat)).body;
-    if (kind === "close") return doubts.note(doubt, isOpen(order) ? { orderId: order.orderId } : { outcome: closeResult(order) });
+    if (kind === "close") return isOpen(order) ? doubts.note(doubt, { orderId: order.orderId }) : settle(doubt, closeResult(order));
     if (kind === "order") orders.merge(order);
     const saved = kind === "order" ? `Accepted as order ${order.orderId}.` : "It was saved.";
-    doubts.note(doubt, { outcome: kind === "cancel" ? `The order is ${order.status}.` : saved });
+    settle(doubt, kind === "cancel" ? `The order is ${order.status}.` : saved);
   } catch (error) {
     const outcome = lastWord(doubt, /** @type {ApiError} */ (error));
-    if (outcome) doubts.note(doubt, { outcome });
+    if (outcome) settle(doubt, outcome);
   }
+}
+
+/** @param {Doubt} doubt @param {string} outcome */
+function settle(doubt, outcome) {
+  const rest = doubt.unsent ? ` The close stopped there, and sent no order for the other ${count(doubt.unsent)}.` : "";
+  doubts.note(doubt, { outcome: outcome + rest });
 }
 
 /** What a refused repeat proves; "" if it speaks only of itself. @param {Doubt} doubt @param {ApiError} error */
 function lastWord({ kind, body }, { status, code, message, neverEntered }) {
-  if (neverEntered) return NEVER_ENTERED;
   if (kind === "amendment" && (status === 409 || code === "held-up")) return "It is not in force, and never will be.";
-  const final = ["lost", "not-kept", "expired", "id-in-use"].includes(code) || (status === 404 && !body?.clientOrderId);
+  const final = neverEntered || ["lost", "not-kept", "expired", "id-in-use"].includes(code) || (status === 404 && !body?.clientOrderId);
   return final ? `${capitalised(message)}.` : "";
 }

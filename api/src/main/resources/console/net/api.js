@@ -11,6 +11,8 @@ export const ENTER_WITHIN_MS = 15_000;
 const REPEAT_FOR_MS = ENTER_WITHIN_MS + 3000;
 const REPEAT_EVERY_MS = 300;
 const NO_ANSWER = 0;
+/** A leader gives these, as it does a 422, only once it has looked for an earlier copy of the change. */
+const LEADERS_REFUSALS = ["too-fast", "no-venue", "awaits-reopen"];
 
 export class ApiError extends Error {
   /**
@@ -24,13 +26,19 @@ export class ApiError extends Error {
     this.code = code;
     this.status = status;
     this.partlySaved = partlySaved;
+    /** Whether {@link deliver} could not learn if the change was saved. */
+    this.unknown = false;
     /** @type {Promise<string> | undefined} of a change that is left in doubt: what becomes of it, or "" if the user stops asking */
     this.outcome = undefined;
   }
 
-  /** Whether the request may have been saved all the same. */
-  get unknown() {
-    return this.status === NO_ANSWER || (this.status >= 500 && this.status !== 503);
+  /**
+   * Whether no copy of the request has been saved. A browser sends any request again by itself if a kept connection breaks, and
+   * shows only the last answer. So only a verdict on the change proves that, since a copy of a saved one would have succeeded.
+   * An answer about the router or the key does not.
+   */
+  get refused() {
+    return (this.judged && this.status !== 403) || LEADERS_REFUSALS.includes(this.code);
   }
 
   /** Whether a submit's `enterBy` has passed, and no attempt of it was or will be saved. */
@@ -112,11 +120,12 @@ export function decidedNow(seen) {
  * @param {string} method
  * @param {string} path
  * @param {{enterBy?: string} | Record<string, unknown> | null} body
- * @param {Pick<import("./doubts.js").Doubt, "about" | "kind"> & {seen?: string | null, onRepeat?: () => void}} options
+ * @param {Pick<import("./doubts.js").Doubt, "about" | "kind" | "unsent"> & {seen?: string | null, onRepeat?: (cause: string) => void}} options
+ *   `onRepeat` hears the last router's refusal as a sentence, or ""
  */
-export async function deliver(method, path, body, { about, kind, seen, onRepeat } = { about: path }) {
+export async function deliver(method, path, body, { about, kind, unsent, seen, onRepeat } = { about: path }) {
   const earlier = doubts.like({ method, path, body });
-  const doubt = { about, kind, method, path, body, headers: decidedNow(seen) };
+  const doubt = { about, kind, unsent, method, path, body, headers: decidedNow(seen) };
   doubts.attend(doubt);
   if (earlier) doubts.remove(earlier); // This one stands for both.
   try {
@@ -134,10 +143,10 @@ export async function deliver(method, path, body, { about, kind, seen, onRepeat 
 }
 
 /**
- * It repeats on whichever router is chosen. An attempt that got no answer may yet be saved, so of later refusals only "never
+ * It repeats on whichever router is chosen. An attempt that was not `refused` may yet be saved, so of later refusals only "never
  * entered" ends the doubt.
  * @param {import("./doubts.js").Doubt} change
- * @param {() => void} [onRepeat]
+ * @param {(cause: string) => void} [onRepeat]
  */
 async function repeatWhileUnknown({ method, path, body, headers: dated }, onRepeat) {
   const id = body?.clientOrderId ?? "";
@@ -145,26 +154,31 @@ async function repeatWhileUnknown({ method, path, body, headers: dated }, onRepe
   const headers = { ...dated, ...(id && !isNew && { "Crossvenue-May-Repeat": "true" }) };
   const giveUpAt = Date.now() + REPEAT_FOR_MS;
   let [inDoubt, refusal, code] = [false, "", ""];
+  const withRefusal = (/** @type {string} */ text) => (refusal ? `${text}. ${refusal}` : text);
   // The wall clock, read just before each attempt, so that a laptop that wakes does not send an old order.
   while (Date.now() < giveUpAt) {
-    const hadLeaders = routers.reach === "serving";
     try {
       return await attempt(method, path, { body, headers });
     } catch (caught) {
       const error = /** @type {ApiError} */ (caught);
-      // A browser sends a request again by itself if a kept connection breaks, so a leader may have saved it before it went.
-      inDoubt ||= error.unknown || (hadLeaders && error.code === "no-leader");
-      if (isNew && (!inDoubt || error.neverEntered)) unusedIds.add(id);
-      if (!inDoubt || error.neverEntered || error.partlySaved || error.code === "lost") throw error;
-      if (error.judged) [refusal, code] = [`. A repeat was refused: ${error.message}`, error.code];
+      if (error.neverEntered || (error.refused && !inDoubt)) {
+        if (isNew) unusedIds.add(id);
+        throw Object.assign(error, { message: withRefusal(error.message) });
+      }
+      if (error.partlySaved || error.code === "lost") throw Object.assign(error, { unknown: true });
+      if (error.judged || [429, 503].includes(error.status)) {
+        [refusal, code] = [`${inDoubt ? "A repeat" : "One attempt"} was refused: ${error.message}`, error.code];
+      }
+      inDoubt = true;
       // Only a submit gets a final answer by waiting.
       if (error.judged && !body?.enterBy) break;
     }
-    onRepeat?.();
+    onRepeat?.(refusal && `${refusal}.`);
     await pause();
   }
   // Any other code speaks only of the repeat, and must not pass for the answer.
-  throw new ApiError(NO_ANSWER, `no router confirmed this, so it may or may not have been saved${refusal}`, code === "overtaken" ? code : "");
+  const detail = withRefusal("no router confirmed this, so it may or may not have been saved");
+  throw Object.assign(new ApiError(NO_ANSWER, detail, code === "overtaken" ? code : ""), { unknown: true });
 }
 
 /** Fills a path's gaps, escaped. @param {TemplateStringsArray} parts @param {string[]} values */

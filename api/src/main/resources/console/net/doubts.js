@@ -10,6 +10,7 @@
  * @property {any} body
  * @property {Record<string, string>} headers
  * @property {string} [orderId] a close's, once it is known to be saved
+ * @property {number} [unsent] the size that later orders of the same close were to take
  * @property {string} [outcome] once it is settled, and until the user has read it
  */
 

@@ -3,6 +3,7 @@
 /** @type {Record<string, string>} by code, where the router's words would not help */
 const SENTENCES = {
   "id-cancelled": "this reference was cancelled before it made an order, so use another",
+  "never-entered": "Never entered: no leader took it in time, so it cannot trade",
   "not-amendable": "an IOC order cannot be amended",
 };
 

@@ -71,7 +71,7 @@
  * @typedef {{scope: string, name?: string}} Kill
  * @typedef {{name: string, role: string, kills: Kill[]}} Me
  * @typedef {{id: number, http: string}} Router
- * @typedef {{id: number, serving: boolean, time: string, shards: Replica[], routers: Router[]}} Status
+ * @typedef {{id: number, serving: boolean, awaitsReopen?: boolean, time: string, shards: Replica[], routers: Router[]}} Status
  *
  * @typedef {object} Replica
  * @property {number} shard
@@ -118,7 +118,6 @@
  * @property {string} [lostHistory]
  * @property {Kill[]} kills in force on this shard
  * @property {string[]} uncheckedVenues
- * @property {boolean} awaitsReopen
  * @property {VenueHealth[]} venues
  * @property {UnknownChild[]} oldestUnknown
  * @property {{at: string, by: string, text: string}[]} alerts

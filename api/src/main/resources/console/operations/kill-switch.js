@@ -74,12 +74,12 @@ export function askToSwitch(kill, on) {
     verb: on ? "Kill trading" : "Resume trading",
     dangerous: on,
     action: async (_, onRepeat) => {
-      const repeating = () => onRepeat(on ? `The kill is not confirmed. ${wayOut()}` : "");
+      const repeating = (cause = "") => onRepeat(on ? `The kill is not confirmed. ${cause} ${wayOut()}` : forResume(cause));
       try {
         await deliver("PUT", "/v1/admin/kills", { ...kill, on }, { about, seen, onRepeat: repeating });
       } catch (caught) {
         const error = /** @type {import("../net/api.js").ApiError} */ (caught);
-        error.message = on ? failedKill(error) : failedResume(error);
+        error.message = on ? failedKill(error) : forResume(error.message);
         throw error;
       } finally {
         onSwitched();
@@ -95,8 +95,8 @@ function failedKill({ message, unknown, judged, code }) {
   return `${unknown ? cause : `Nothing was killed: ${cause}`}. ${judged ? "" : wayOut()}`;
 }
 
-/** A router's advice in an outage is for a kill. @param {import("../net/api.js").ApiError} error */
-const failedResume = ({ message }) => message.replace(/To turn a switch on.*/, "Confirm again once shard 0 has a leader.");
+/** A router's advice in an outage is for a kill. @param {string} message */
+const forResume = (message) => message.replace(/To turn a switch on.*/, "Confirm again once shard 0 has a leader.");
 
 function wayOut() {
   const pull = `crossvenue admin pull ${routers.reach === "unreachable" ? "ROUTER" : routers.status.id}`;

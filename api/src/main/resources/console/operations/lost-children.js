@@ -1,4 +1,4 @@
-import { attempt, decidedNow, path } from "../net/api.js";
+import { deliver, path } from "../net/api.js";
 import { ask, field } from "../ui/dialog.js";
 import { button, element, say, tag } from "../ui/dom.js";
 import { count, duration } from "../ui/format.js";
@@ -50,25 +50,27 @@ function rowOf(child) {
   return { child, box, outcome, label: tag("label.check", box, tag("span", about, answers, outcome)) };
 }
 
-/** One child's failure does not stop the others. @param {ReturnType<typeof rowOf>[]} rows @param {string} note */
+/** One child's refusal does not stop the others, but a doubt does, since each would wait as long. @param {ReturnType<typeof rowOf>[]} rows @param {string} note */
 async function settleTicked(rows, note) {
   const waiting = rows.filter(({ box }) => box.checked);
   const total = waiting.length;
   if (total === 0) throw new Error("Nothing was sent, because no child is ticked.");
-  let failed = 0;
+  let settled = 0;
   async function work() {
     for (let row = waiting.shift(); row; row = waiting.shift()) {
       try {
-        const request = { body: { note, fills: [] }, headers: decidedNow() };
-        await attempt("POST", path`/v1/admin/children/${row.child.childId}/settlement`, request);
+        const { childId } = row.child;
+        await deliver("POST", path`/v1/admin/children/${childId}/settlement`, { note, fills: [] }, { about: `Settle ${childId} by hand` });
+        settled++;
         [row.box.checked, row.box.disabled] = [false, true];
         say(row.outcome, "Settled.");
-      } catch (error) {
-        failed++;
-        say(row.outcome, /** @type {Error} */ (error).message);
+      } catch (caught) {
+        const { message, unknown } = /** @type {import("../net/api.js").ApiError} */ (caught);
+        say(row.outcome, message);
+        if (unknown) for (const { outcome } of waiting.splice(0)) say(outcome, "Not sent, because another is in doubt.");
       }
     }
   }
   await Promise.all(Array.from({ length: AT_ONCE }, work));
-  if (failed > 0) throw new Error(`Settled ${total - failed} of ${total}. The others stay ticked, each with its reason.`);
+  if (settled < total) throw new Error(`Settled ${settled} of ${total}. The others stay ticked, each with its reason.`);
 }

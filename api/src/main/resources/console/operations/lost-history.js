@@ -11,10 +11,7 @@ export const lostHistory = () => loss;
 export function showLostHistory({ shards }) {
   loss = shards.flatMap(({ shard, lostHistory }) => (lostHistory ? [`Shard ${shard}: ${lostHistory}`] : [])).join("\n");
   const unchecked = [...new Set(shards.flatMap(({ uncheckedVenues }) => uncheckedVenues))].join(", ");
-  const outage = shards.some(({ awaitsReopen }) => awaitsReopen)
-    ? "After a long outage, trading waits for an operator to run: crossvenue admin reopen"
-    : "";
-  say(byId("loss-banner"), [loss, outage].filter(Boolean).join("\n"));
+  say(byId("loss-banner"), loss);
   say(
     byId("unchecked-banner"),
     unchecked && `Orders from before the restart wait until these venues have listed their children: ${unchecked}.`,

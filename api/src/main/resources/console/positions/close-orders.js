@@ -48,7 +48,7 @@ export async function sendCloses(contract, sides, { sizeMax, trader, onRepeat })
       const size = Math.min(next.left, most, sizeMax);
       const enterBy = new Date(routers.now() + ENTER_WITHIN_MS).toISOString();
       const order = { clientOrderId: newId(), contract, side: next.side, size, limit: next.limit, timeInForce: "ioc", reduceOnly: true, enterBy };
-      const ended = await untilEnded(order, trader, onRepeat);
+      const ended = await untilEnded(order, sum(legs.map(({ left }) => left)) - size, trader, onRepeat);
       next.filled = sum([next.filled, ended.filled]);
       next.dollars += ended.filled * Number(ended.averageNetPrice);
       next.left -= Math.ceil(ended.filled);
@@ -89,12 +89,13 @@ const ordersOf = (trader) => (trader ? path`/v1/admin/traders/${trader}/orders` 
 /**
  * A close is in doubt until it has ended, and not only until it is saved.
  * @param {{contract: string, side: string, size: number, limit: string, enterBy: string}} body
+ * @param {number} unsent
  * @param {string | undefined} trader
  * @param {() => void} onRepeat
  */
-async function untilEnded(body, trader, onRepeat) {
+async function untilEnded(body, unsent, trader, onRepeat) {
   const about = `Close ${trader ? `${trader}'s` : "your"} position in ${body.contract} (${body.side} ${count(body.size)} YES, limit ${body.limit})`;
-  const close = { about, kind: /** @type {const} */ ("close"), method: "POST", path: ordersOf(trader), body, headers: {} };
+  const close = { about, kind: /** @type {const} */ ("close"), unsent, method: "POST", path: ordersOf(trader), body, headers: {} };
   let { body: order } = await deliver("POST", close.path, body, { ...close, onRepeat });
   const doubt = { ...close, orderId: order.orderId };
   doubts.attend(doubt);

@@ -1,3 +1,4 @@
+import { reopenWait } from "../banners.js";
 import { get, getPatiently, path, pause } from "../net/api.js";
 import { LIMIT_RULE } from "../trade/figures.js";
 import { contractState } from "../trade/words.js";
@@ -31,6 +32,7 @@ export function askToClose(position, onSent, trader) {
   function noPreview() {
     const kills = describeKills(killsOfOrder(contract, !trader));
     if (kills) return `Nothing can close while the kill switch is on for ${kills}.`;
+    if (reopenWait()) return reopenWait();
     if (!life) return "The prices are not known yet, so there is no preview.";
     return contractState(life) && `Nothing can close, because ${contract} is ${life.state}.`;
   }

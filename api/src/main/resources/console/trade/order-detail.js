@@ -59,7 +59,7 @@ export function startOrderDetail(orders) {
   /** @param {import("./orders.js").Row} order */
   async function sendCancel(order) {
     const problem = byId("detail-problem");
-    const onRepeat = () => say(problem, `No answer yet to the cancel of ${order.orderId}. Repeating it.`);
+    const onRepeat = (cause = "") => say(problem, `The cancel of ${order.orderId} is not confirmed yet. Repeating it. ${cause}`);
     setCancelling(order.orderId, true);
     try {
       orders.merge((await cancelOrder(order, onRepeat)).body);

@@ -1,5 +1,6 @@
 // The split that the ticket would get now, asked for again on each keystroke and as the market moves.
 
+import { reopenWait } from "../banners.js";
 import { attempt, get, path } from "../net/api.js";
 import { Poll } from "../net/poll.js";
 import { byId, fill, tag } from "../ui/dom.js";
@@ -79,6 +80,7 @@ async function mostTraded({ contract, side, outcome, size, reduceOnly, venues })
 
 /** @param {Quote} quote @param {Terms} terms @param {(size: number) => string} fateOf @param {{size: number, note: string}} most */
 function describe(quote, terms, fateOf, most) {
+  if (reopenWait()) return [tag("p.problem", reopenWait())];
   if (terms.postOnly) {
     const at = quote.restsAt ? `, at ${price(quote.restsAt)}` : "";
     return [tag("p.empty", `A post-only order takes nothing. It would ${fateOf(most.size)}${at}. ${most.note}`)];

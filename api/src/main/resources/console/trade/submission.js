@@ -7,7 +7,7 @@ import { byId, fill, say, tag } from "../ui/dom.js";
 import { capitalised } from "../ui/format.js";
 import { disarm, focusKeys, keyboard, stopKeyboard } from "../ui/keyboard.js";
 import { holdsAName } from "./figures.js";
-import { isAnyPrice, NEVER_ENTERED, optionsText, termsText } from "./words.js";
+import { isAnyPrice, optionsText, termsText } from "./words.js";
 
 /** @typedef {import("../net/types.js").OrderRequest} OrderRequest */
 
@@ -33,7 +33,7 @@ export function startSubmission(ticket, orders, listener) {
 
   /** @param {OrderRequest} request */
   async function send(request) {
-    const onRepeat = () => report(request, "warn", "No answer yet. Repeating the same order, which cannot trade twice.");
+    const onRepeat = (cause = "") => report(request, "warn", `Not confirmed yet. Repeating the same order, which cannot trade twice. ${cause}`);
     setUnconfirmed(true);
     report(request, "good", "Sending…");
     listener.onEntered();
@@ -53,7 +53,7 @@ export function startSubmission(ticket, orders, listener) {
       const limit = isAnyPrice(request.limit) ? "" : request.limit;
       if (ticket.edits === editsWhenSent)
         ticket.set({ size: String(request.size), limit, clientOrderId: request.clientOrderId });
-      report(request, "bad", error.neverEntered ? NEVER_ENTERED : `Refused: ${error.message}.`);
+      report(request, "bad", `${error.neverEntered ? "" : "Refused: "}${error.message}.`);
     }
   }
 

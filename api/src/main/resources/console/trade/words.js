@@ -82,8 +82,6 @@ const PASSED_OVER = {
   terms: "its fee, tick or least size rules it out",
 };
 
-export const NEVER_ENTERED = "Never entered: it reached no leader in time, and cannot trade.";
-
 /** @param {{status: string}} order */
 export const isOpen = ({ status }) => status === "working" || status === "paused" || status === "cancelling";
 

@@ -20,7 +20,7 @@ export class Retype extends Error {
  * @param {string} question.verb the confirming button's label
  * @param {boolean} [question.dangerous]
  * @param {(fields: FormData, onRepeat: (advice?: string) => void) => Promise<unknown>} question.action calls `onRepeat`
- *   when an attempt has had no answer
+ *   when an attempt has left the outcome unknown
  */
 export function ask({ title, content, verb, dangerous = false, action }) {
   const problem = element("p.problem", { role: "alert" });
@@ -40,7 +40,7 @@ export function ask({ title, content, verb, dangerous = false, action }) {
   }
 
   function onRepeat(advice = "") {
-    say(waiting, "No answer yet. Repeating…");
+    say(waiting, "Not confirmed yet. Repeating…");
     say(problem, advice);
   }
 

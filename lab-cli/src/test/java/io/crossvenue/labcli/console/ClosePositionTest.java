@@ -141,6 +141,30 @@ class ClosePositionTest extends ConsoleFixture {
     }
 
     @Test
+    void aCloseThatAReloadCutsShortSaysWhatItNeverSent() throws Exception {
+        CLUSTER.setBook("birch", "C8", "", "0.50 5000");
+        terminal.ok("admin trader T7");
+        CLUSTER.setBook("alder", "C8", "0.40 5000", "");
+        terminal.ok("admin adjust T7 C8 alder 800 0.40 --id long");
+        terminal.ok("admin adjust T7 C8 birch -800 0.40 --id short");
+        browser.signIn(url(0) + "/#positions", CLUSTER.info().operatorKey());
+        browser.click("#close-for");
+        browser.type("dialog [name=trader]", "T7");
+        browser.type("dialog [name=contract]", "C8", Keys.ENTER);
+        Browser.eventually(() -> assertThat(browser.texts("dialog p.faint"))
+                .filteredOn(preview -> preview.contains("800 of 800 would close"))
+                .hasSize(2));
+        browser.hold("POST /v1/admin/traders/T7/orders");
+        browser.type("dialog [name=sell]", "0.35");
+        browser.type("dialog [name=buy]", "0.60", Keys.ENTER);
+        browser.awaitHeld();
+
+        browser.reload();
+
+        browser.sees("#doubts", "closed 80 of 80", "The close stopped there, and sent no order for the other 1,520.");
+    }
+
+    @Test
     void whatCannotBeTradedIsNeitherPreviewedNorInTheBook() throws Exception {
         terminal.ok("admin trader T6");
         CLUSTER.setBook("alder", "C6", "0.40 500", "");
@@ -171,6 +195,33 @@ class ClosePositionTest extends ConsoleFixture {
             terminal.ok("admin unkill venue alder");
         }
         browser.sees("#bids tr", "alder", "0.4000");
+    }
+
+    @Test
+    void theWaitForAReopeningIsShownOnEveryPageAndInPlaceOfPreviews() throws Exception {
+        CLUSTER.setBook("alder", "C9", "0.40 500", "");
+        terminal.ok("admin adjust operator C9 alder 100 0.40 --id nine");
+        openContract(0, CLUSTER.info().operatorKey(), "C9");
+        browser.press("s10", Keys.TAB, "0.35");
+        browser.sees("#preview-body", "Fills now");
+        browser.run("""
+                const real = fetch;
+                window.waiting = true;
+                window.fetch = async (url, options) => {
+                    const answer = await real(url, options);
+                    return url.endsWith("/v1/status") ? Response.json({...await answer.json(), awaitsReopen: waiting}) : answer;
+                };
+                """);
+
+        browser.sees("#reopen-banner", "crossvenue admin reopen");
+        browser.sees("#preview-body", "crossvenue admin reopen");
+        browser.click("#to-positions");
+        browser.click("#own-positions tbody button");
+        browser.sees("dialog", "crossvenue admin reopen");
+
+        browser.run("waiting = false");
+        browser.seesNo("#reopen-banner");
+        browser.sees("dialog", "would close");
     }
 
     private void open(int trader, String contract, String bids, String asks, String... parts) throws Exception {

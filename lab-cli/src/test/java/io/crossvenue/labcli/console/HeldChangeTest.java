@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A change that is held up on its way undoes no later one, and is never called refused while it may yet be saved. */
 @InBrowser
@@ -98,7 +100,7 @@ class HeldChangeTest extends ConsoleFixture {
         browser.click(ORDER);
         browser.stall("PATCH", Integer.MAX_VALUE);
         browser.press("a900", ENTER);
-        browser.sees("dialog", "No answer yet");
+        browser.sees("dialog", "Not confirmed yet");
 
         browser.reload();
 
@@ -106,33 +108,60 @@ class HeldChangeTest extends ConsoleFixture {
         browser.sees(ORDER, "Buy YES 100");
     }
 
-    /** A browser sends any request again by itself if a kept connection breaks, and shows only the second answer. */
-    @Test
-    void anOrderThatWasSavedAsItsLeaderDiedIsNotCalledRefused() {
+    @ParameterizedTest
+    @CsvSource({"503, no-leader", "503, no-capacity", "429, flooded", "403, forbidden"})
+    void aSavedOrderIsNotCalledRefusedForItsSecondCopy(int status, String code) {
+        int before = savedOrders(1).size();
         openContract(0, CLUSTER.key(1), "C7");
-        browser.run("""
-                const real = fetch;
-                window.fetch = async (url, options) => {
-                    const answer = await real(url, options);
-                    if (options.method !== "POST" || !url.endsWith("/v1/orders")) return answer;
-                    window.fetch = real;
-                    return Response.json({code: "no-leader", detail: "no leader"}, {status: 503});
-                };
-                """);
+        answerSecondCopy("POST /v1/orders$", status, Map.of("code", code, "detail", "not now"));
+
+        browser.press("b50", TAB, "0.45", ENTER);
+
+        browser.sees("#ticket-result", "Accepted as order");
+        assertThat(savedOrders(1)).hasSize(before + 1);
+    }
+
+    @Test
+    void aSavedAmendmentIsNotCalledRefusedForItsSecondCopy() {
+        rest(CLUSTER.key(2), "C8");
+        openContract(0, CLUSTER.key(2), "C8");
+        browser.click(ORDER);
+        answerSecondCopy("PATCH", 503, Map.of("code", "no-capacity", "detail", "not now"));
+
+        browser.press("a7", ENTER);
+
+        browser.sees(ORDER, "Buy YES 7");
+        browser.seesNo("dialog, #doubts p");
+    }
+
+    @Test
+    void a503ThatIsNotARoutersLeavesADoubt() {
+        openContract(0, CLUSTER.key(0), "C9");
+        answerSecondCopy("POST /v1/orders$", 503, Map.of("message", "no healthy upstream"));
 
         browser.press("b50", TAB, "0.45", ENTER);
 
         browser.sees("#ticket-result", "Accepted as order");
     }
 
-    @Test
-    void a503ThatIsNotARoutersLeavesADoubt() {
-        openContract(0, CLUSTER.key(0), "C1");
+    @ParameterizedTest
+    @CsvSource({"400, invalid", "422, size-limit", "429, too-fast", "503, no-venue", "503, awaits-reopen"})
+    void aVerdictOnAnOrderIsToldWithoutARepeat(int status, String code) {
+        openContract(0, CLUSTER.key(0), "C10");
+        browser.run("""
+                const [real, status, code] = [fetch, ...arguments];
+                window.sent = 0;
+                window.fetch = async (url, options) => {
+                    if (options.method !== "POST" || !url.endsWith("/v1/orders")) return real(url, options);
+                    sent++;
+                    return Response.json({code, detail: "its cause"}, {status});
+                };
+                """, status, code);
 
-        assertThat(browser.run("""
-        window.fetch = async () => Response.json({message: "no healthy upstream"}, {status: 503});
-        return import("/net/api.js").then(api => api.attempt("POST", "/v1/orders")).catch(error => error.unknown);
-        """)).isEqualTo(true);
+        browser.press("b50", TAB, "0.45", ENTER);
+
+        browser.sees("#ticket-result", "Refused: its cause.");
+        assertThat(browser.run("return sent")).isEqualTo(1L);
     }
 
     @Test
@@ -179,7 +208,7 @@ class HeldChangeTest extends ConsoleFixture {
 
         browser.press("b50", TAB, "0.45", ENTER);
 
-        browser.sees("#ticket-result", "Never entered");
+        browser.sees("#ticket-result", "Never entered", "A repeat was refused", "size");
         operate("PATCH", "/v1/admin/traders/T2/limits", Map.of("orderSize", 100));
         assertThat(browser.sendStalled()).isEqualTo(410);
     }
@@ -223,5 +252,21 @@ class HeldChangeTest extends ConsoleFixture {
 
         browser.sees("dialog", "A later resume has overtaken this kill");
         assertThat(browser.texts("dialog[open]").get(0)).doesNotContain("may or may not", "pull");
+    }
+
+    /**
+     * The next such request is saved, but the page gets this answer. A browser sends any request again by itself if a kept
+     * connection breaks, and shows only the second answer.
+     */
+    private void answerSecondCopy(String requests, int status, Map<String, String> problem) {
+        browser.run("""
+                const [real, requests, status, problem] = [fetch, ...arguments];
+                window.fetch = async (url, options) => {
+                    const answer = await real(url, options);
+                    if (!new RegExp(requests).test(`${options.method} ${new URL(url).pathname}`)) return answer;
+                    window.fetch = real;
+                    return Response.json(problem, {status});
+                };
+                """, requests, status, problem);
     }
 }

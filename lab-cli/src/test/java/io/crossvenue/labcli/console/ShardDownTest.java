@@ -93,7 +93,7 @@ class ShardDownTest extends ConsoleFixture {
     }
 
     @Test
-    void aKillWithNoLeaderSaysThatItFailedAndWhatIsLeftToDo() {
+    void aKillWithNoLeaderSaysThatItIsNotConfirmedAndWhatIsLeftToDo() {
         openOperations(SPECTATOR, CLUSTER.info().operatorKey());
         browser.sees("#kills-body", "No switch is on.");
         kill(0, 1);
@@ -108,7 +108,11 @@ class ShardDownTest extends ConsoleFixture {
         browser.click("#kill-desk");
         browser.click(CONFIRM);
 
-        browser.sees("dialog", "Nothing was killed", "may still be filling", "admin pull " + SPECTATOR);
+        String[] advice = {"has no leader in reach", "may still be filling", "admin pull " + SPECTATOR};
+        browser.sees("dialog[aria-busy]", "The kill is not confirmed");
+        browser.sees("dialog[aria-busy]", advice);
+        browser.sees("#doubts", "In doubt: Kill trading for the whole desk");
+        browser.sees("dialog", advice);
     }
 
     @Test
@@ -123,6 +127,8 @@ class ShardDownTest extends ConsoleFixture {
         browser.click(CONFIRM);
 
         browser.sees("dialog", "once shard 0 has a leader");
+        assertThat(browser.texts("dialog[open]").get(0)).doesNotContain("rescue");
+        browser.sees("dialog", "may or may not have been saved", "once shard 0 has a leader");
         assertThat(browser.texts("dialog[open]").get(0)).doesNotContain("rescue");
 
         browser.press(ESCAPE);
