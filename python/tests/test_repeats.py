@@ -9,7 +9,7 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
-from crossvenue import CrossvenueError
+from crossvenue import CrossvenueError, Refused
 from crossvenue.repeats import RepeatBudget, Repeater
 from crossvenue.routers import Request, Routers
 
@@ -69,6 +69,24 @@ def test_a_call_that_no_router_got_waits_for_no_budget(monkeypatch: pytest.Monke
         dead.bind(("127.0.0.1", 0))
         asyncio.run(call(dead.getsockname()[1]))
     spend.assert_not_called()
+
+
+def test_a_dead_router_does_not_hide_why_the_others_refused() -> None:
+    async def answer(request: web.BaseRequest) -> web.Response:
+        return web.json_response({"code": "awaits-reopen"}, status=503)
+
+    async def call(dead_port: int) -> None:
+        async with RawTestServer(answer) as server:
+            routers = Routers([str(server.make_url("")), f"http://127.0.0.1:{dead_port}"], "key", None)
+            try:
+                await Repeater(routers).send(Request("POST", "/v1/orders"), 60, perishable=True)
+            finally:
+                await routers.close()
+
+    with socket.socket() as dead, pytest.raises(Refused) as refusal:
+        dead.bind(("127.0.0.1", 0))
+        asyncio.run(call(dead.getsockname()[1]))
+    assert (refusal.value.status, refusal.value.code) == (503, "awaits-reopen")
 
 
 def test_no_repeat_waits_past_its_deadline_or_for_one_that_was_given_up() -> None:

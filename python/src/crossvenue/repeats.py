@@ -58,10 +58,13 @@ class Repeater:
         pause = 0.05
         url = self._routers.current
         tried = set()
+        problem = 0, "", ""
         self._budget.earn()
         while not (answer := await self._routers.attempt(url, request)).ok:
             tried.add(url)
-            problem = answer.status, answer.code, answer.detail
+            # A router that could not be reached must not hide what another has said.
+            if answer.copies or not problem[0]:
+                problem = answer.status, answer.code, answer.detail
             if partly and answer.body.get("shardsWithIt"):
                 break
             if answer.body.get("lost"):
