@@ -105,6 +105,16 @@
  *
  * <p>A quote counts the size on a venue that the order would wait for, and leaves out the size that is in doubt.
  *
+ * <h2>Crowds of takers</h2>
+ *
+ * <p>An {@code ioc} order with no {@code workForMs} above 0 is in a crowd while eight others wait on its side. It then
+ * doubts size only while a feed has just broken, and waits for size that others hold only while a venue is not ready.
+ * Its wait for a refill is ended by free size or by its alarm, and is skipped if it would last a millisecond or less.
+ *
+ * <p>Such an order needs no plan if every venue is ready, and another that may use them all, with as bold a limit, awaits
+ * a refill and has left no free size. It is still planned if its turn for some size has come, if it waits for anything
+ * else, or if it would otherwise end on arrival. A quote is always planned.
+ *
  * <h2>Paying for speed</h2>
  *
  * <p>A venue is slow if its recent round trips take 25 ms longer than twice those of the quickest venue with an offer.
