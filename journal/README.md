@@ -162,6 +162,7 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [Scale-out and long histories](scale-out.md)
 - [Work that grew with the standing book](standing-book.md)
 - [Bounding the work of a standing crowd](standing-crowds.md)
+- [A crowd takes only sure size](sure-size-in-crowds.md)
 - [The whole order path's rate](throughput.md)
 - [One time budget for a thread's large jobs](time-budget.md)
 - [A storm of TLS handshakes](tls-handshakes.md)
