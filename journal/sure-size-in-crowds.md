@@ -63,3 +63,26 @@ since earlier orders are offered it first.
 
 ## Measured
 
+These are simulated runs of `hot-shard` for C0 alone, on one router: 3 s of warm-up with no ramp, then 6 s with the jump and the burst at 1 s. Each compares `70d5a630` with the same code and the four rules.
+Plans and children are for each of the run's 19,500 or so orders. The other figures are of the burst's 10,000. Every audit was clean, and no order was refused.
+
+The random sizes of the books' levels had moved the prototype's fills by up to 21 points. For these runs only, a level's size followed from the seed, its price and the time.
+
+| Seed | Plans | Children | p99, ms | `fillShare`, % | Surplus, cents |
+|---|--:|--:|--:|--:|--:|
+| 1 | 3.91 to 2.17 | 1.77 to 1.60 | 88 to 76 | 81.0 to 85.6 | 1.517 to 1.663 |
+| 2 | 5.46 to 2.17 | 2.35 to 1.71 | 142 to 85 | 70.4 to 72.0 | 1.222 to 1.261 |
+| 3 | 3.83 to 2.12 | 1.63 to 1.49 | 119 to 77 | 64.3 to 66.5 | 1.184 to 1.227 |
+| 4 | 5.22 to 2.46 | 2.46 to 2.03 | 126 to 97 | 67.4 to 69.5 | 1.043 to 1.062 |
+| 5 | 4.04 to 2.38 | 1.87 to 1.64 | 105 to 77 | 70.5 to 69.8 | 1.114 to 1.146 |
+| 6 | 4.93 to 2.34 | 1.88 to 1.66 | 123 to 81 | 64.9 to 74.5 | 1.211 to 1.329 |
+| 7 | 3.43 to 1.96 | 1.61 to 1.48 | 104 to 84 | 70.5 to 67.0 | 0.954 to 0.897 |
+| 8 | 3.60 to 1.89 | 1.61 to 1.46 | 101 to 72 | 70.8 to 68.8 | 1.212 to 1.180 |
+| **Mean** | **4.30 to 2.19** | **1.90 to 1.63** | **113 to 81** | **70.0 to 71.7** | **1.182 to 1.221** |
+
+Fills changed by +1.7 points and surplus by +2.8%, with standard errors of 1.4 points and 1.9%. So these seeds show no loss, and prove no gain. The worst lost 3.4 points and 6%.
+
+In `OrderCostsTest`'s rush, an order now has 2.31 plans and 1.80 children. Its `desk-peak` has 5.08 and 2.97, so the rules do little for a small crowd. The budgets were lowered to match.
+
+With 5,000 sellers in the same five seconds, seeds 1 to 3 went from 4.47 plans to 2.27, and from a p99 of 125 ms to 86. Fills changed by -3.6, +1.0 and +0.7 points, and surplus by -5.2%, +5.2% and +3.5%. Those audits were clean too.
+These four rules alone have not been measured beside a sick venue, or on real processes.

@@ -20,11 +20,11 @@ import org.junit.jupiter.api.io.TempDir;
 class OrderCostsTest {
     private static final List<Budget> BUDGETS = List.of(
             // For each order: what is counted, the most in desk-peak, and the most in hot-shard's rush.
-            new Budget("plans", OrderCosts::plans, 6.0, 6.0),
-            new Budget("children", OrderCosts::children, 3.05, 2.42),
-            new Budget("venue messages", OrderCosts::venueMessages, 4.08, 3.10),
-            new Budget("commands", OrderCosts::commands, 10.6, 7.45),
-            new Budget("KB allocated", OrderCosts::kilobytes, 560, 370));
+            new Budget("plans", OrderCosts::plans, 5.85, 2.65),
+            new Budget("children", OrderCosts::children, 3.05, 1.92),
+            new Budget("venue messages", OrderCosts::venueMessages, 4.08, 2.46),
+            new Budget("commands", OrderCosts::commands, 10.6, 6.26),
+            new Budget("KB allocated", OrderCosts::kilobytes, 470, 230));
 
     /** Each run's last event slows the feeds, which would otherwise cost most of the time while resting orders run out. */
     private static final List<String> DESK_PEAK = List.of("seed=1", "warmupSec=0", "durationSec=15", """
