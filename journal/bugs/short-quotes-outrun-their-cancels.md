@@ -16,6 +16,6 @@ The bucket's present level was not used, since takers may spend it before the ca
 **A mass cancel still took those messages.** Its cancels come one at a time, and a lone cancel could spend the part of the burst that is kept for expiries. At 50 messages a second, 5 quotes of 12 were cancelled up to 100 ms late. A lone cancel now leaves that part if an expiry is due within a second.
 The part then also rises from 15% to 20%, since it fell short of the quarter of a second that is counted on. Raising it for good slowed every mass cancel, and failed `TightLimitsTest`. Of 36 bursts with a mass cancel after them, 27 had late cancels before. Five still have one each, which leaves within 250 ms.
 
-**Cost.** At 50 messages a second, only 12 orders with 400 ms to live can rest on that venue together. The rule goes by the shard's own part of the configured limit, and not by what it could borrow. It does not foresee a venue that lowers its limit, and at 3 messages a second or fewer a cancel can still be late.
+**Cost.** At 50 messages a second, only 12 orders with 400 ms to live can rest on that venue together. The rule goes by the shard's own part of the configured limit, and not by what it could borrow. It does not foresee a venue that lowers its limit. The lowest limits needed [a second fix](query-takes-a-cancels-message.md).
 
-**Tests.** `EarlyWithdrawalsTest.everyCancelOfABurstOfShortQuotesLeavesByTheirExpiry`, and the five that follow it.
+**Tests.** `EarlyWithdrawalsTest.everyCancelOfABurstOfShortQuotesLeavesByTheirExpiry`, and those that follow it.

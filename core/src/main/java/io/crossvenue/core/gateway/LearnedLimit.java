@@ -50,7 +50,8 @@ final class LearnedLimit {
         borrowed = new BorrowedRate((shards - 1) * configuredPerSec, nowNs);
     }
 
-    private double burstSec() {
+    /** How long a spent burst takes to come back. */
+    double burstSec() {
         return Math.max(BURST_SEC, 1 / perSec + SPARE_SEC);
     }
 
@@ -77,6 +78,11 @@ final class LearnedLimit {
         }
         growBack(nowNs);
         return bucket.has(keptShare, nowNs);
+    }
+
+    /** The share of the burst to keep, so that a message leaves that many behind. */
+    double shareOf(double keptMessages) {
+        return bucket.shareOf(keptMessages);
     }
 
     private void growBack(long nowNs) {

@@ -27,6 +27,9 @@ public final class ReservedCancels {
     /** Expiries are rounded down to this, so that the cost of a check does not grow with the number of children. */
     private static final long SLOT_MICROS = 100_000;
 
+    /** A cancel that waits for a message looks again only every few milliseconds. */
+    private static final long MARGIN_MICROS = 10_000;
+
     private final NavigableMap<Long, Integer> bySlot = new TreeMap<>();
     private int total;
 
@@ -46,6 +49,10 @@ public final class ReservedCancels {
             bySlot.computeIfPresent(slot(watch.orderExpiresMicros), (slot, count) -> count == 1 ? null : count - 1);
             total--;
         }
+    }
+
+    int total() {
+        return total;
     }
 
     boolean anyDueBy(long micros) {
@@ -68,6 +75,33 @@ public final class ReservedCancels {
             }
         }
         return true;
+    }
+
+    /**
+     * How many messages must stay unspent now, so that those earned from now on are enough for the cancels that are due
+     * within that time.
+     *
+     * @param oneMoreMicros the expiry of a child that is not yet counted, or {@link VenueExpiry#UNLIMITED}
+     */
+    double toKeep(long nowMicros, long withinMicros, double messagesPerSec, double cost, long oneMoreMicros) {
+        double most = 0;
+        int due = 0;
+        int dueByOneMore = 0;
+        for (Map.Entry<Long, Integer> slot :
+                bySlot.subMap(slot(nowMicros), nowMicros + withinMicros).entrySet()) {
+            due += slot.getValue();
+            boolean earlier = slot.getKey() < oneMoreMicros;
+            dueByOneMore = earlier ? due : dueByOneMore;
+            most = Math.max(most, lacking(earlier ? due : due + 1, slot.getKey() - nowMicros, messagesPerSec, cost));
+        }
+        return oneMoreMicros - nowMicros < withinMicros
+                ? Math.max(most, lacking(dueByOneMore + 1, oneMoreMicros - nowMicros, messagesPerSec, cost))
+                : most;
+    }
+
+    /** However little a cancel costs, the last one leaves only when there is a whole message. */
+    private static double lacking(int cancels, long leftMicros, double messagesPerSec, double cost) {
+        return 1 + (cancels - 1) * cost - messagesPerSec * Math.max(0, leftMicros - MARGIN_MICROS) / 1e6;
     }
 
     /** However low its limit, a shard keeps one message. */

@@ -30,6 +30,11 @@ public final class TokenBucket {
         return 1 + keptShare * (capacity - 1);
     }
 
+    /** The kept share that leaves so many tokens. The capacity must be more than one. */
+    double shareOf(double keptTokens) {
+        return keptTokens / (capacity - 1);
+    }
+
     void setRate(double perSec, double burstSec, long nowNs) {
         fill(nowNs);
         perNs = perSec / 1e9;

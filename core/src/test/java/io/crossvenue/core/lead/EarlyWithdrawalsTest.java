@@ -1,7 +1,6 @@
 package io.crossvenue.core.lead;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.Fees;
 import io.crossvenue.core.desk.DeskChange;
@@ -31,8 +30,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** What a leader or a venue could not cancel promptly at the expiry is withdrawn before it. */
 @Tag("slow")
@@ -196,13 +193,29 @@ class EarlyWithdrawalsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/query-takes-a-cancels-message.md",
-            withExceptions = MultipleFailuresError.class)
     void norAtTheLowestLimits() {
-        List<String> late = lateBursts(1, 3, 5);
+        assertThat(lateBursts(1, 3, 5)).isEmpty();
+    }
 
-        assertSoftly(promise -> promise.assertThat(late).isEmpty());
+    @ParameterizedTest
+    @CsvSource({"3, 7700", "3, 7800", "3, 8000", "5, 7700", "5, 7800", "5, 8000"})
+    void otherChildrenWaitForReservedCancelsAndThenLeave(int perSec, int lifeMillis) {
+        shard = withLimit(perSec);
+        pollsNoCorrections();
+        shard.waitMillis(2_000);
+        long soon = shard.time.wallMicros() + lifeMillis * 1_000L;
+        quote(perSec, soon);
+        uncancelledAt(soon - 3 * SECOND);
+        List<Long> others = quote(4 * perSec, expiry + 3_600 * SECOND);
+
+        assertThat(uncancelledAt(soon)).isZero();
+        uncancelledAt(soon + 60 * SECOND); // Queries about resting children take most of so low a limit.
+        assertThat(others).allMatch(number -> shard.order(number).free() == 0);
+    }
+
+    /** A answers no poll for corrections, and at a low limit their repeats would take the children's messages. */
+    private void pollsNoCorrections() {
+        shard.a.guarantees = new Guarantees(Guarantees.ALL.finalities(), Guarantees.ALL.selfTrades(), true, false);
     }
 
     private List<String> lateBursts(int... limits) {
@@ -214,16 +227,17 @@ class EarlyWithdrawalsTest {
                     ordersAnswered = 0;
                     cancelsAnswered = 0;
                     if (perSec < 3) {
-                        // A answers no poll for corrections, and their repeats would take every message.
-                        shard.a.guarantees =
-                                new Guarantees(Guarantees.ALL.finalities(), Guarantees.ALL.selfTrades(), true, false);
+                        pollsNoCorrections();
                     }
                     shard.waitMillis(2_000);
                     long end = shard.time.wallMicros() + lifeMillis * 1_000L;
                     quote(count, end);
                     long left = uncancelledAt(end);
-                    if (left > 0 || shard.a.orders.isEmpty()) {
-                        late.add("%d of %d, for %d ms at %d a second".formatted(left, count, lifeMillis, perSec));
+                    // At one a second, a child's cancel can follow it only after 880 ms.
+                    boolean mayRest = perSec > 1 || lifeMillis > 880;
+                    if (left > 0 || shard.a.orders.isEmpty() == mayRest) {
+                        late.add("%d late and %d sent of %d, for %d ms at %d a second"
+                                .formatted(left, shard.a.orders.size(), count, lifeMillis, perSec));
                     }
                 }
             }
