@@ -39,7 +39,7 @@ Every router without a replica serves the log that it last had, or an empty one.
 Taking more logs into account loses nothing. Each is a log that some replica really had, and a log that is newer than one with a committed entry has that entry too, as an election's winner does.
 A log of a history that was given up is older than any log written since, because such a recovery skips terms.
 
-What is new is that two recovering replicas may not reach the same routers. If they chose different logs, one could apply entries that the others then replace. Three rules keep them together:
+What is new is that two recovering replicas may not reach the same routers. If they chose different logs, one could apply entries that the others then replace. Three rules kept them together after one vouch. [Two vouches](bugs/two-vouches-two-histories.md) needed more, and taking turns has since replaced the second:
 
 - A replica that has chosen such a log reports its end as its own, so peers wait to copy it.
 - One that follows a peer's vouch goes no further than the log that this peer has reported.
@@ -60,7 +60,6 @@ Seed 85001225 passes, and so did a hundred fresh ones. None of those lost too ma
 
 ## What stays
 - A vouch is still asked for if the newcomer reboots before it joins, or the leaver reboots after it has heard of the step. So it is if a former replica reboots while three become five. No entry is lost.
-- Two replicas can still choose differently, if each is given `--accept-loss` before either has acted, and only one has heard a `--without` for the leaver. One that took the leaver's log and lost the election then stays not ready.
 - A retired router is not asked.
 - A replica that was restored with no witness looks intact. If no vouch is needed, the leaver is not asked, and only the venues show the loss.
 - Finished orders are still copied only from present replicas. By reading, if the leaver's snapshot is ahead of all their archives, those in between need [a vouch of their own](../docs/storage.md#finished-orders).

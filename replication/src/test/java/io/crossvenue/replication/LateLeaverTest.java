@@ -145,6 +145,38 @@ class LateLeaverTest {
         assertThat(MOVED).allMatch(router -> cluster.ledger(router).count < 70);
     }
 
+    /** Both have their word before router 0 returns, so they reach their verdicts at the same moment. */
+    @ParameterizedTest
+    @CsvSource({"1, 1", "1, 3", "3, 1", "3, 3"})
+    void twoReplicasThatWereToldDifferentThingsTakeOneHistory(int toldWithout, int slow) {
+        awaitAVouchWithTheLeaverBack();
+        cluster.host(0).kill();
+        cluster.warm().machine(slow).disk().setSyncDelay(Delay.micros(300_000, 300_000));
+
+        cluster.vouch(toldWithout, LEAVER);
+        cluster.vouch(1, 1);
+        cluster.vouch(NEWCOMER, NEWCOMER);
+        cluster.start(0);
+
+        assertOneHistory();
+    }
+
+    /** Router 1 has its turn, and cannot finish its copy of router 0's log until that router is restarted. */
+    @Test
+    void aReplicaWaitsForThePeerThatIsChoosingAndNamesIt() {
+        awaitAVouchWithTheLeaverBack();
+        cluster.hangFiles(0);
+        cluster.vouch(1, LEAVER);
+        cluster.vouch(1, 1);
+
+        cluster.vouch(NEWCOMER, NEWCOMER);
+
+        cluster.await(() -> cluster.status(NEWCOMER).waitingFor().endsWith("follow the status of router 1"));
+        cluster.host(0).kill();
+        cluster.start(0);
+        assertOneHistory();
+    }
+
     /** The leaver's log is then only an old copy of that replica, and two disks of three have really been lost. */
     @ParameterizedTest
     @CsvSource({"false, false", "false, true", "true, false", "true, true"})
@@ -180,6 +212,22 @@ class LateLeaverTest {
         empty(1);
         cluster.start(0);
         assertThat(cluster.warm().commitsAnything()).isFalse();
+    }
+
+    /** The referee then takes either history, but only one. */
+    private void awaitAVouchWithTheLeaverBack() {
+        leaveEntriesOnlyOnTheLeaver();
+        cluster.machine(LEAVER).powerOff();
+        cluster.start(LEAVER);
+        assertThat(cluster.warm().status(NEWCOMER).waitingFor()).endsWith("--accept-loss");
+        cluster.referees.get(0).forgive(50);
+    }
+
+    private void assertOneHistory() {
+        assertWhole(MOVED, 50);
+        cluster.warm();
+        assertThat(MOVED.stream().map(router -> cluster.ledger(router).hash).distinct())
+                .hasSize(1);
     }
 
     private void onlyRouterOneGetsTheLeaversLog() {

@@ -2,6 +2,7 @@ package io.crossvenue.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossvenue.virtual.Delay;
 import io.crossvenue.virtual.Machine;
 import io.crossvenue.virtual.Storage;
 import java.time.Duration;
@@ -40,6 +41,30 @@ class MajorityRecoveryTest {
         }
 
         assertThat(cluster.ledger(cluster.leader()).replica.lossWarnings()).isEqualTo(before);
+    }
+
+    /** Only router 4 has the last entries, and only router 3 reaches it. That one needs no vouch, and is slow to write them. */
+    @Test
+    void aVouchWaitsForAPeerThatIsTakingTheLogOfTheRouterItNames() {
+        List.of(0, 1).forEach(router -> cluster.warm().host(router).kill());
+        cluster.commit(20).warm();
+        List.of(0, 1, 2, 3, 4).forEach(router -> cluster.machine(router).powerOff());
+        List.of(2, 3).forEach(router -> cluster.machine(router).disk().erase());
+        for (int router : List.of(0, 1, 2)) {
+            cluster.world.cut(cluster.machine(4), cluster.machine(router));
+            cluster.world.cut(cluster.machine(router), cluster.machine(4));
+        }
+        List.of(0, 1, 2, 3).forEach(cluster::start);
+        cluster.warm().machine(3).disk().setSyncDelay(Delay.micros(2_000_000, 2_000_000));
+        cluster.start(4);
+        cluster.await(() -> cluster.status(3).waitingFor().equals("its log to be written"));
+
+        List.of(0, 1, 2).forEach(router -> cluster.vouch(router, 4));
+
+        cluster.await(() -> List.of(0, 1, 2, 3).stream()
+                .allMatch(router -> cluster.status(router).ready()));
+        assertThat(cluster.ledger(cluster.leader()).count).isEqualTo(70);
+        cluster.commit(10);
     }
 
     /** The last entries are on the two that are down, and were on the disk that is now empty. */

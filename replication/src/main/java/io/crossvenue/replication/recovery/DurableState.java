@@ -12,6 +12,7 @@ import io.crossvenue.replication.log.StoredLog;
  * @param witnessed where its log once ended, if a witness says so and it has not yet recovered
  * @param witnessedCommitIndex how far that witness knew the log to be committed
  * @param declaredLoss the serial of the loss that its own recovery declared in this process, or 0. No disk holds this.
+ * @param choice how near its recovery is to choosing a log. No disk holds this either.
  */
 public record DurableState(
         long generation,
@@ -21,7 +22,8 @@ public record DurableState(
         Position witnessed,
         long witnessedCommitIndex,
         Phase phase,
-        long declaredLoss) {
+        long declaredLoss,
+        Choice choice) {
     public DurableState(
             long generation,
             HardState hardState,
@@ -30,7 +32,7 @@ public record DurableState(
             Position witnessed,
             long witnessedCommitIndex,
             Phase phase) {
-        this(generation, hardState, last, condition, witnessed, witnessedCommitIndex, phase, 0);
+        this(generation, hardState, last, condition, witnessed, witnessedCommitIndex, phase, 0, Choice.OPEN);
     }
 
     /** Whether a replica takes part in Raft, and if it is recovering, whether it has a witness. */
@@ -38,6 +40,15 @@ public record DurableState(
         VOTING,
         WITNESSED,
         UNWITNESSED
+    }
+
+    /** A replica that needs a vouch chooses its log while no other does. */
+    public enum Choice {
+        OPEN,
+        /** It has an operator's word, and asks once more whether a peer is choosing. */
+        NEXT,
+        /** It is copying or writing the log that it chose. */
+        MADE
     }
 
     /** That of a replica that takes part in Raft. */
@@ -56,7 +67,13 @@ public record DurableState(
     }
 
     public DurableState declaring(long loss) {
-        return new DurableState(generation, hardState, last, condition, witnessed, witnessedCommitIndex, phase, loss);
+        return new DurableState(
+                generation, hardState, last, condition, witnessed, witnessedCommitIndex, phase, loss, choice);
+    }
+
+    DurableState with(Choice now) {
+        return new DurableState(
+                generation, hardState, last, condition, witnessed, witnessedCommitIndex, phase, declaredLoss, now);
     }
 
     /** Whether it is known to have lost something that the newest log may not make good. A witness says how much. */

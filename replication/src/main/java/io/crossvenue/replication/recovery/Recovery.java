@@ -15,6 +15,7 @@ import io.crossvenue.replication.log.StoredLog;
 import io.crossvenue.replication.log.Witness;
 import io.crossvenue.replication.peer.PeerPort;
 import io.crossvenue.replication.peer.PlacementNotices;
+import io.crossvenue.replication.recovery.DurableState.Choice;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -80,15 +81,13 @@ public final class Recovery implements RecoveryResponder.Source {
     /** The newest that any running process has declared. A warning that only a disk brings is no operator's word for now. */
     private long newestDeclaredLoss;
 
-    /** Where the log of the peer that declared that loss ends, even if it has died since. Others' may be from before it. */
-    private Position declarersLast = Position.START;
-
     /** What {@link #newestDeclaredLoss} was when the last verdict had an objection. */
     private long lossWhenObjected = Long.MAX_VALUE;
 
     /** Where its own log ends, or a former replica's once it has chosen that. Peers then take no less. */
     private Position last;
 
+    private Choice choice = Choice.OPEN;
     private boolean neededAVouch;
     private String waitingFor = "";
 
@@ -198,7 +197,10 @@ public final class Recovery implements RecoveryResponder.Source {
             Heir.noteAnswer(witness);
             answered = true;
         }
-        reply.accept(durableState().declaring(declaredLoss));
+        if (question.choosesNext() && asking && choice == Choice.OPEN) {
+            ask(); // The asker may go on once it has this reply, so what it answered earlier is out of date.
+        }
+        reply.accept(durableState().declaring(declaredLoss).with(choice));
         if (claim == 0
                 && question.claim() > 0
                 && question.yours() > durableState().generation()) {
@@ -287,6 +289,7 @@ public final class Recovery implements RecoveryResponder.Source {
         neededAVouch = objection.isPresent() && decision.needsAVouch();
         if (objection.isPresent()) {
             lossWhenObjected = newestDeclaredLoss;
+            choice = Choice.OPEN;
             group.count(objection.get().event());
             askLater(objection.get().waitingFor());
             return;
@@ -296,6 +299,10 @@ public final class Recovery implements RecoveryResponder.Source {
             group.loop().schedule(group.beatNs(), this::ask);
             return;
         }
+        if (!mayChooseNow(decision)) {
+            return;
+        }
+        choice = Choice.MADE;
         hardState = hardState.withOnly(acceptedElsewhere ? heardWarnings : decision.warningsAmong(heardWarnings));
         long serial = Math.max(heardWarnings.highestSerial() + 1, Generations.at(rounds.agreedWallMicros()));
         decision.unwitnessedStart(serial).ifPresent(this::warn);
@@ -312,14 +319,34 @@ public final class Recovery implements RecoveryResponder.Source {
         Optional<ReplicaCopy> former = formerLogs
                 .newestOf(router -> decision.needsAVouch() && !vouched.contains(router))
                 .filter(copy -> copy.log().last().isAfter(decision.newest()))
-                // All must go on with one history, so this goes no further than the peer that had the operator's word.
-                .filter(copy -> !acceptedElsewhere || !copy.log().last().isAfter(declarersLast));
+                .filter(copy -> !decision.wentOnWithout(copy.log().hardState()));
         if (former.isPresent()) {
             last = former.get().log().last();
             choose(former.get(), ReplicationEvent.RECOVERED_PEER_LOG);
         } else {
             take(decision);
         }
+    }
+
+    /**
+     * Replicas differ in which routers they reach and were told to go on without, so one that needs a vouch chooses alone, and
+     * the rest then see its log. It says that it is next before it asks, so of any two at least one hears of the other. The
+     * higher router number gives way. If this returns false, it has arranged to ask again.
+     */
+    private boolean mayChooseNow(RecoveryDecision decision) {
+        List<Integer> choosing = decision.peersChoosing();
+        if (!choosing.isEmpty()) {
+            if (!decision.needsAVouch() || choosing.get(0) < group.self()) {
+                choice = Choice.OPEN;
+            }
+            askLater(NextStep.after("routers " + choosing + " to take a log first", NextStep.followStatusOf(choosing)));
+            return false;
+        } else if (decision.needsAVouch() && choice == Choice.OPEN) {
+            choice = Choice.NEXT;
+            group.loop().execute(this::ask);
+            return false;
+        }
+        return true;
     }
 
     /** A shard with one replica never moves. */
@@ -381,6 +408,7 @@ public final class Recovery implements RecoveryResponder.Source {
             if (copy.isPresent() && !decision.newest().isAfter(copy.get().log().last())) {
                 choose(copy.get(), ReplicationEvent.RECOVERED_PEER_LOG);
             } else {
+                choice = Choice.OPEN;
                 askLater(waitingFor);
             }
         });
@@ -430,10 +458,7 @@ public final class Recovery implements RecoveryResponder.Source {
             raiseTerm(Math.max(
                     durableState.hardState().term(), durableState.last().term()));
             heardWarnings = heardWarnings.merge(durableState.hardState().lossWarnings());
-            if (durableState.declaredLoss() >= Math.max(1, newestDeclaredLoss)) {
-                newestDeclaredLoss = durableState.declaredLoss();
-                declarersLast = durableState.last();
-            }
+            newestDeclaredLoss = Math.max(newestDeclaredLoss, durableState.declaredLoss());
             if (asking) {
                 hardState = hardState.withOnly(hardState.lossWarnings().followedBy(heardWarnings));
             }
@@ -446,6 +471,11 @@ public final class Recovery implements RecoveryResponder.Source {
         @Override
         public void changed() {
             consider();
+        }
+
+        @Override
+        public boolean choosesNext() {
+            return choice == Choice.NEXT;
         }
     }
 }

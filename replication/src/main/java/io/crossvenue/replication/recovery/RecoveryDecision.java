@@ -4,6 +4,7 @@ import io.crossvenue.replication.LossWarning;
 import io.crossvenue.replication.NextStep;
 import io.crossvenue.replication.ReplicaGroup;
 import io.crossvenue.replication.ReplicationEvent;
+import io.crossvenue.replication.log.HardState;
 import io.crossvenue.replication.log.LossWarnings;
 import io.crossvenue.replication.log.Position;
 import io.crossvenue.replication.log.StoredLog;
@@ -136,6 +137,26 @@ final class RecoveryDecision {
     /** Whether entries may be missing, and only an operator's word lets the recovery go on. */
     boolean needsAVouch() {
         return mayLackEntries() && (!absent.isEmpty() || objection(Set.of()).isPresent());
+    }
+
+    /**
+     * The peers whose choice of a log must come before this one's, or that have yet to give way. Those that need no vouch
+     * choose from the same logs, so they do not wait for each other.
+     */
+    List<Integer> peersChoosing() {
+        return routers(durableState -> durableState.choice() == DurableState.Choice.NEXT
+                        || (durableState.choice() == DurableState.Choice.MADE && needsAVouch()))
+                .stream()
+                .filter(router -> !hasWorkingMajority)
+                .toList();
+    }
+
+    /** Whether a peer already votes after an accepted loss that this former replica knows nothing of. */
+    boolean wentOnWithout(HardState former) {
+        long known = former.lossWarnings().serialOf(LossWarning.Kind.LOSS);
+        return standings.values().stream()
+                .anyMatch(durableState -> durableState.phase() == DurableState.Phase.VOTING
+                        && durableState.hardState().lossWarnings().serialOf(LossWarning.Kind.LOSS) > known);
     }
 
     /** An entry was committed on a majority, so it can be missing only if a majority may have lost it. */

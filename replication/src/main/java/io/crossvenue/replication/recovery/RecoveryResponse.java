@@ -5,16 +5,25 @@ import io.crossvenue.replication.log.HardState;
 import io.crossvenue.replication.log.LossWarnings;
 import io.crossvenue.replication.log.Position;
 import io.crossvenue.replication.log.StoredLog;
+import io.crossvenue.replication.recovery.DurableState.Choice;
 import io.crossvenue.replication.recovery.DurableState.Phase;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The reply to a {@link RecoveryRequest} of the same round, and the time by its sender's clock. */
 record RecoveryResponse(long round, long wallMicros, DurableState durableState) {
     private static final List<StoredLog.Condition> CONDITIONS =
             List.of(StoredLog.Condition.INTACT, StoredLog.Condition.DAMAGED, StoredLog.Condition.EMPTY);
-    private static final List<Phase> PHASES = List.of(Phase.VOTING, Phase.WITNESSED, Phase.UNWITNESSED);
+    /** One byte holds both. A will that 0.6.0 stored has one of the first three values. */
+    private static final List<Stage> STAGES = Stream.of(Choice.OPEN, Choice.NEXT, Choice.MADE)
+            .flatMap(choice ->
+                    Stream.of(Phase.VOTING, Phase.WITNESSED, Phase.UNWITNESSED).map(phase -> new Stage(choice, phase)))
+            .toList();
+
     private static final int FIXED_BYTES = 5 * Long.BYTES + 2 * Position.BYTES + 2;
+
+    private record Stage(Choice choice, Phase phase) {}
 
     byte[] encode() {
         HardState hardState = durableState.hardState();
@@ -27,7 +36,8 @@ record RecoveryResponse(long round, long wallMicros, DurableState durableState) 
                     durableState.last().write(to);
                     durableState.witnessed().write(to.put((byte) CONDITIONS.indexOf(durableState.condition())));
                     to.putLong(durableState.witnessedCommitIndex()).putLong(durableState.declaredLoss());
-                    hardState.lossWarnings().write(to.put((byte) PHASES.indexOf(durableState.phase())));
+                    hardState.lossWarnings().write(to.put((byte)
+                            STAGES.indexOf(new Stage(durableState.choice(), durableState.phase()))));
                 });
     }
 
@@ -46,7 +56,7 @@ record RecoveryResponse(long round, long wallMicros, DurableState durableState) 
         Position witnessed = Position.read(from);
         long commitIndex = BinaryFields.naturalLong(from);
         long declaredLoss = BinaryFields.naturalLong(from);
-        Phase phase = BinaryFields.oneOf(from, PHASES);
+        Stage stage = BinaryFields.oneOf(from, STAGES);
         return new DurableState(
                 generation,
                 hardState.withLossWarnings(LossWarnings.read(from)),
@@ -54,7 +64,8 @@ record RecoveryResponse(long round, long wallMicros, DurableState durableState) 
                 condition,
                 witnessed,
                 commitIndex,
-                phase,
-                declaredLoss);
+                stage.phase,
+                declaredLoss,
+                stage.choice);
     }
 }

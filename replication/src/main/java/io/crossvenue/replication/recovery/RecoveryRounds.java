@@ -36,6 +36,11 @@ final class RecoveryRounds {
 
         /** An answer has come or is overdue, or a link has closed. */
         void changed();
+
+        /** See {@link RecoveryRequest#choosesNext}. */
+        default boolean choosesNext() {
+            return false;
+        }
     }
 
     /** @param generations the newest that is known of each router */
@@ -174,7 +179,8 @@ final class RecoveryRounds {
         void ask() {
             if (link != null) {
                 owes = true;
-                link.send(new RecoveryRequest(round, claim, generations.applyAsLong(router)).encode());
+                link.send(new RecoveryRequest(round, claim, generations.applyAsLong(router), listener.choosesNext())
+                        .encode());
             }
         }
     }

@@ -30,6 +30,6 @@ class RecoveryResponseTest {
 
         assertThat(RecoveryResponse.decode(answer.encode(), 3)).isEqualTo(answer);
         Fuzz.parser(answer, RecoveryResponse::encode, bytes -> RecoveryResponse.decode(bytes, 3));
-        Fuzz.parser(new RecoveryRequest(1, 2, 3), RecoveryRequest::encode, RecoveryRequest::decode);
+        Fuzz.parser(new RecoveryRequest(1, 2, 3, true), RecoveryRequest::encode, RecoveryRequest::decode);
     }
 }
