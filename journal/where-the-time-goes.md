@@ -2,6 +2,7 @@
 
 **One thread sets the main job's tail.** In `big-night`'s rushes, the hot shard's leader is 93 to 98% busy while the routers use a third of the machine, and the slowest orders are those that queue for it.
 The whole run's p99 is 2,054 ms, which is 24 times the limit of 85. The calm part and `desk-peak` are within 1.4 times their limits.
+[Timings after less work](timings-after-less-work.md) has the same table after that thread was given less to do.
 
 ## The table
 
