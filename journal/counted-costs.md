@@ -51,3 +51,9 @@ So the scenario's seed is fixed, and the margin covers the world's. Each budget 
 A change to how the market or the orders are drawn makes another market, and the budgets must then be measured again.
 
 The first runs left the feeds at their full rate while the last resting orders ran out, for up to 20 s. They were stopped after 200 s. The feeds now slow down when the orders end.
+
+## The draws move the counts more than was thought
+
+With [the rules for crowds](sure-size-in-crowds.md), the rush's budgets were set 6% above one world's counts. `f835bfb9` then changed only how replicas recover, and the test failed: the rush went from 1.80 children to 1.99, and `desk-peak` from 2.97 to 2.79.
+Its parent, `cf77a8e5`, still has the earlier counts. So other draws alone can move a count by 10%, and an earlier rise of 4.5% needs no other cause.
+The rush's budgets are now 6% above the dearer world, so they catch a rise of 10% only in that one. The mean of several worlds would be a sharper guard.

@@ -82,7 +82,7 @@ The random sizes of the books' levels had moved the prototype's fills by up to 2
 
 Fills changed by +1.7 points and surplus by +2.8%, with standard errors of 1.4 points and 1.9%. So these seeds show no loss, and prove no gain. The worst lost 3.4 points and 6%.
 
-In `OrderCostsTest`'s rush, an order now has 2.31 plans and 1.80 children. Its `desk-peak` has 5.08 and 2.97, so the rules do little for a small crowd. The budgets were lowered to match.
+In `OrderCostsTest`'s rush, an order now has 2.31 plans and 1.80 children. Its `desk-peak` has 5.08 and 2.97, so the rules do little for a small crowd. The budgets were lowered, though [less than at first](counted-costs.md#the-draws-move-the-counts-more-than-was-thought).
 
 With 5,000 sellers in the same five seconds, seeds 1 to 3 went from 4.47 plans to 2.27, and from a p99 of 125 ms to 86. Fills changed by -3.6, +1.0 and +0.7 points, and surplus by -5.2%, +5.2% and +3.5%. Those audits were clean too.
 These four rules alone have not been measured beside a sick venue, or on real processes.

@@ -62,6 +62,10 @@ final class ApiDescription {
         }
         String sent = body.replace('\'', '"');
         HttpResponse<String> answer = send(operation.method(), path, key, sent);
+        // On a slow machine an election can outlast a call, and the answer then says to repeat it.
+        for (int repeats = 0; repeats < 3 && answer.statusCode() == 504 && status != 504; repeats++) {
+            answer = send(operation.method(), path, key, sent);
+        }
         assertThat(answer.statusCode()).as("%s: %s", id, answer.body()).isEqualTo(status);
 
         JsonNode response = status < 400

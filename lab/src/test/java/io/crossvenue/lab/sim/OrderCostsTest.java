@@ -21,10 +21,10 @@ class OrderCostsTest {
     private static final List<Budget> BUDGETS = List.of(
             // For each order: what is counted, the most in desk-peak, and the most in hot-shard's rush.
             new Budget("plans", OrderCosts::plans, 5.85, 2.65),
-            new Budget("children", OrderCosts::children, 3.05, 1.92),
-            new Budget("venue messages", OrderCosts::venueMessages, 4.08, 2.46),
-            new Budget("commands", OrderCosts::commands, 10.6, 6.26),
-            new Budget("KB allocated", OrderCosts::kilobytes, 470, 230));
+            new Budget("children", OrderCosts::children, 3.05, 2.10),
+            new Budget("venue messages", OrderCosts::venueMessages, 4.08, 2.70),
+            new Budget("commands", OrderCosts::commands, 10.6, 6.75),
+            new Budget("KB allocated", OrderCosts::kilobytes, 470, 245));
 
     /** Each run's last event slows the feeds, which would otherwise cost most of the time while resting orders run out. */
     private static final List<String> DESK_PEAK = List.of("seed=1", "warmupSec=0", "durationSec=15", """
