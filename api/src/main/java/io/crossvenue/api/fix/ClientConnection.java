@@ -108,7 +108,7 @@ final class ClientConnection implements SessionApplication {
         }
         Refusal.require(
                 known.role() != Role.AUDITOR || logon.lease() == null, "an auditor has no orders, and so no lease");
-        counts.addSession(known.name(), evict);
+        counts.addSession(known, evict);
         trader = known.name();
         keyHash = hash;
         audit = new SessionAudit(connections.apiThread, address, logon.key(), hash);

@@ -1,6 +1,7 @@
 package io.crossvenue.api.fix;
 
 import io.crossvenue.core.Refusal;
+import io.crossvenue.core.desk.Trader;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -9,6 +10,9 @@ import java.util.Set;
 /** Counts a router's FIX connections and sessions against their limits. Any thread may use it. */
 final class ConnectionCounts {
     static final int SESSIONS_PER_TRADER_MAX = 16;
+
+    /** As many as keep a checkpoint of their own. */
+    private static final int SESSIONS_PER_BROKER_MAX = 64;
     /** Evicted connections that their loops have yet to close. */
     private static final int CLOSING_MAX = 16;
 
@@ -49,11 +53,12 @@ final class ConnectionCounts {
         connections--;
     }
 
-    synchronized void addSession(String trader, Runnable evict) {
+    synchronized void addSession(Trader trader, Runnable evict) {
+        int most = trader.broker() ? SESSIONS_PER_BROKER_MAX : SESSIONS_PER_TRADER_MAX;
         Refusal.require(
-                sessionsByTrader.getOrDefault(trader, 0) < SESSIONS_PER_TRADER_MAX,
-                "a trader may have " + SESSIONS_PER_TRADER_MAX + " sessions on one router");
-        sessionsByTrader.merge(trader, 1, Integer::sum);
+                sessionsByTrader.getOrDefault(trader.name(), 0) < most,
+                "a trader may have " + most + " sessions on one router");
+        sessionsByTrader.merge(trader.name(), 1, Integer::sum);
         anonymous.remove(evict);
         sessions++;
     }

@@ -88,16 +88,16 @@ public final class Capacity {
      * @param displacesSpare whether a spare connection is closed for it, if no place is free
      */
     Runnable admit(Channel channel, SpareConnections.Connection connection, Trader trader, boolean displacesSpare) {
-        Runnable giveBack = trader.operator()
-                ? operators.take(trader.name())
-                : seatTrader(connection, trader.name(), displacesSpare);
+        Runnable giveBack =
+                trader.operator() ? operators.take(trader.name()) : seatTrader(connection, trader, displacesSpare);
         pendingConnections.leave(channel);
         return giveBack;
     }
 
-    private Runnable seatTrader(SpareConnections.Connection connection, String trader, boolean displacesSpare) {
-        Runnable giveBack = traders.take(trader, () -> displacesSpare && roomForStream());
-        spares.add(connection, trader);
+    private Runnable seatTrader(SpareConnections.Connection connection, Trader trader, boolean displacesSpare) {
+        Runnable giveBack =
+                traders.take(trader.name(), traders.mostFor(trader), () -> displacesSpare && roomForStream());
+        spares.add(connection, trader.name());
         return () -> {
             spares.remove(connection);
             giveBack.run();
@@ -207,15 +207,24 @@ public final class Capacity {
 
         /** Returns what gives the place back, or throws a {@link Refusal}. */
         Runnable take(String trader) {
-            return take(trader, () -> false);
+            return take(trader, eachMax, () -> false);
+        }
+
+        /** The same, but a broker speaks for many, so it may have three quarters of all places. */
+        Runnable take(Trader trader) {
+            return take(trader.name(), mostFor(trader), () -> false);
+        }
+
+        private int mostFor(Trader trader) {
+            return trader.broker() ? Math.max(eachMax, allMax / 4 * 3) : eachMax;
         }
 
         /** @param makeRoom is called if the pool is full, and returns whether another holder will leave */
-        private Runnable take(String trader, BooleanSupplier makeRoom) {
+        private Runnable take(String trader, int ownMax, BooleanSupplier makeRoom) {
             AtomicInteger own = takenBy.computeIfAbsent(trader, unused -> new AtomicInteger());
             int held = own.incrementAndGet();
             int limit = held > SpareConnections.NEEDED_BY_EACH ? allMax - forNeeded : allMax;
-            boolean tooMany = held > eachMax;
+            boolean tooMany = held > ownMax;
             boolean full = taken.incrementAndGet() > limit;
             Runnable giveBack = () -> {
                 own.decrementAndGet();
@@ -226,7 +235,7 @@ public final class Capacity {
                 throw tooMany
                         ? new Refusal(
                                 RefusalCode.TOO_MANY,
-                                "a trader may have at most " + eachMax + " " + what + " on one router")
+                                "a trader may have at most " + ownMax + " " + what + " on one router")
                         : new Refusal(RefusalCode.NO_CAPACITY, "this router is at its limit of " + limit + " " + what);
             }
             return giveBack;

@@ -90,7 +90,7 @@ final class OrderBatch {
         if (needsPlace && ConnectionWatch.of(call.request()).clientGone()) {
             throw Problem.clientGone();
         }
-        return needsPlace ? requests.take(call.trader().name()) : () -> {};
+        return needsPlace ? requests.take(call.trader()) : () -> {};
     }
 
     private static CompletableFuture<HttpAnswer> start(

@@ -87,7 +87,7 @@ final class OrderListCalls {
         } else {
             Cursor cursor = query.cursor();
             int limit = query.limit(PAGE);
-            Runnable giveBack = searches.take(by);
+            Runnable giveBack = searches.take(call.trader());
             found = front.findOrders(by, filter, cursor, limit).whenComplete((page, failure) -> giveBack.run());
         }
         return found.thenCompose(page -> OrderCalls.answer(call, page));

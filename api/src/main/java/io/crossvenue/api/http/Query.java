@@ -2,6 +2,7 @@ package io.crossvenue.api.http;
 
 import io.crossvenue.api.json.Words;
 import io.crossvenue.core.Refusal;
+import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.router.front.Cursor;
 import io.vertx.core.MultiMap;
@@ -63,5 +64,13 @@ final class Query {
 
     Cursor cursor() {
         return Cursor.parse(text("cursor"));
+    }
+
+    /** Empty if it is not given. One that is given empty is refused, since it would read as every customer. */
+    String account() {
+        if (has("account")) {
+            OrderKey.checkId("account", text("account"));
+        }
+        return text("account");
     }
 }

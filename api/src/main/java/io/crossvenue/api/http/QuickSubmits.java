@@ -2,7 +2,6 @@ package io.crossvenue.api.http;
 
 import io.crossvenue.api.ApiThread;
 import io.crossvenue.api.metrics.Metrics;
-import io.crossvenue.core.desk.Role;
 import io.crossvenue.core.desk.Trader;
 import io.crossvenue.router.call.Timing;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -61,7 +60,7 @@ final class QuickSubmits {
     @Nullable
     Trader traderWith(String keyHash) {
         Trader trader = stopping ? null : apiThread.front().desk().traderWithKeyHash(keyHash);
-        return trader != null && trader.role() == Role.TRADER ? trader : null;
+        return trader != null && !trader.seesAll() ? trader : null;
     }
 
     @SuppressWarnings("FutureReturnValueIgnored")
@@ -81,7 +80,7 @@ final class QuickSubmits {
         CompletableFuture<HttpAnswer> answer;
         try {
             Timing timing = TimingHeaders.read(headers::getAll, watch.timing());
-            place = requests.take(trader.name());
+            place = requests.take(trader);
             answer = orders.submit(trader, body, timing, workers);
         } catch (RuntimeException failure) {
             answer = Problem.of(failure).answer().now();

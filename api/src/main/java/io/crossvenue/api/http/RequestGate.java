@@ -274,7 +274,7 @@ final class RequestGate implements Handler<RoutingContext> {
                 }
                 Capacity.Pool pool = operation.pool();
                 if (pool != null) {
-                    giveBack = pool.take(trader == null ? "" : trader.name());
+                    giveBack = trader == null ? pool.take("") : pool.take(trader);
                 }
                 (confirmsKey(trader) ? confirmThenAnswer() : answer(trader)).whenComplete((answer, failure) -> {
                     if (failure == null) {

@@ -5,13 +5,14 @@ import io.crossvenue.core.desk.Adjustment;
 import io.crossvenue.core.desk.Names;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.money.Sizes;
+import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.Terms;
 import java.util.List;
 
 /** Adjustments to positions, as operators send and see them. */
 public final class AdjustmentJson {
     public static final List<String> FIELDS =
-            List.of("id", "trader", "contract", "venue", "size", "price", "fee", "note", "carried");
+            List.of("id", "trader", "contract", "venue", "size", "price", "fee", "note", "carried", "account");
 
     private AdjustmentJson() {}
 
@@ -28,12 +29,18 @@ public final class AdjustmentJson {
                         body.has("note") ? body.text("note") : "",
                         by,
                         0,
-                        body.has("carried") && body.flag("carried"))
+                        body.has("carried") && body.flag("carried"),
+                        body.has("account") ? account(body.text("account")) : "")
                 .checked();
         Refusal.require(
                 Math.abs(adjustment.feeMicros()) <= Sizes.valueMicros(Dollars.ONE, Math.abs(adjustment.size())),
                 "fee is in dollars, and may be at most 1 for each contract");
         return adjustment;
+    }
+
+    private static String account(String given) {
+        OrderKey.checkId("account", given);
+        return given;
     }
 
     public static void booked(JsonOut out, Adjustment adjustment) {
@@ -49,7 +56,8 @@ public final class AdjustmentJson {
                 .size("size", adjustment.size())
                 .price("price", adjustment.price())
                 .money("fee", adjustment.feeMicros())
-                .text("note", adjustment.note());
+                .text("note", adjustment.note())
+                .textIfAny("account", adjustment.account());
         if (adjustment.carried()) {
             out.flag("carried", true);
         }

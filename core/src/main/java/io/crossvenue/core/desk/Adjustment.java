@@ -71,6 +71,7 @@ public record Adjustment(
     /** Throws a {@link Refusal} unless it is valid as input. */
     public Adjustment checked() {
         Names.check("id", originalId());
+        Refusal.require(account.isEmpty() || !carried, "an account has no carried size");
         Refusal.require(size != 0, "size must not be 0; it is negative for a sale");
         Refusal.require(note.length() <= NOTE_LENGTH_MAX, "note may have at most " + NOTE_LENGTH_MAX + " characters");
         return this;

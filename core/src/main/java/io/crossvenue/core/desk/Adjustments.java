@@ -35,15 +35,15 @@ public final class Adjustments {
         return byPosition.startingWith(position(contract, "")).stream().flatMap(List::stream);
     }
 
-    public List<Adjustment> of(String trader, String contract) {
-        return at(position(contract, trader));
+    public List<Adjustment> of(String holder, String contract) {
+        return at(position(contract, holder));
     }
 
-    /** What they add to the trader's position. */
-    public long netYes(String trader, String contract) {
+    /** What they add to the holder's position. */
+    public long netYes(String holder, String contract) {
         return byId.size() == 0
                 ? 0
-                : at(position(contract, trader)).stream()
+                : at(position(contract, holder)).stream()
                         .filter(adjustment -> !adjustment.carried())
                         .mapToLong(Adjustment::size)
                         .sum();
@@ -81,7 +81,7 @@ public final class Adjustments {
             Adjustment booked = asked.atMicros() == 0 ? asked.booked(asked.by(), dueMicros) : asked;
             if (get(booked.id()) == null && added.putIfAbsent(booked.id(), booked) == null) {
                 positions
-                        .computeIfAbsent(position(booked.contract(), booked.trader()), key -> new ArrayList<>(at(key)))
+                        .computeIfAbsent(position(booked.contract(), booked.holder()), key -> new ArrayList<>(at(key)))
                         .add(booked);
             }
         }
@@ -93,7 +93,7 @@ public final class Adjustments {
         Map<String, @Nullable List<Adjustment>> positions = new HashMap<>();
         contracts.stream().flatMap(this::in).forEach(adjustment -> {
             ids.put(adjustment.id(), null);
-            positions.put(position(adjustment.contract(), adjustment.trader()), null);
+            positions.put(position(adjustment.contract(), adjustment.holder()), null);
         });
         return new Adjustments(byId.with(ids), byPosition.with(positions));
     }
@@ -102,8 +102,8 @@ public final class Adjustments {
         return Objects.requireNonNullElse(byPosition.get(position), List.of());
     }
 
-    /** No name holds a space. */
-    private static String position(String contract, String trader) {
-        return contract + " " + trader;
+    /** No contract's name holds a space. */
+    private static String position(String contract, String holder) {
+        return contract + " " + holder;
     }
 }

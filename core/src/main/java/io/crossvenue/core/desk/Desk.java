@@ -2,7 +2,9 @@ package io.crossvenue.core.desk;
 
 import io.crossvenue.core.Invariant;
 import io.crossvenue.core.Refusal;
+import io.crossvenue.core.order.Holders;
 import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.core.order.Terms;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -357,7 +359,22 @@ public final class Desk {
 
     public Limits limitsOf(String trader) {
         Trader known = trader(trader);
-        return known == null ? limits : known.limits().orElse(limits);
+        if (known == null) {
+            return limits;
+        }
+        // The desk's message rate is meant for one person or program, and a broker speaks for many.
+        return known.limits().orElse(known.broker() ? limits.withoutMessageRate() : limits);
+    }
+
+    public boolean isBroker(String trader) {
+        Trader known = trader(trader);
+        return known != null && known.broker();
+    }
+
+    /** Whose position a new order with these terms would change. See {@link Holders}. */
+    public String holderOf(String trader, Terms terms) {
+        String account = terms.options().account();
+        return account.isEmpty() || !isBroker(trader) ? trader : Holders.name(trader, account);
     }
 
     /** The switch, if any, that stops this order. */

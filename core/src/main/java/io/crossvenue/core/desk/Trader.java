@@ -39,6 +39,10 @@ public record Trader(
         return role == Role.OPERATOR;
     }
 
+    public boolean broker() {
+        return role == Role.BROKER;
+    }
+
     /** Whether this trader may read every order and the whole desk. */
     public boolean seesAll() {
         return role == Role.OPERATOR || role == Role.AUDITOR;

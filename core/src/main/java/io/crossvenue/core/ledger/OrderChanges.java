@@ -44,6 +44,10 @@ final class OrderChanges {
         } else {
             ledger.cancels().checkClose(key, terms);
         }
+        boolean forCustomer = ledger.desk().isBroker(key.trader());
+        Refusal.require(
+                !forCustomer || !terms.options().account().isEmpty(),
+                "a broker's order must name its customer in account (FIX tag 1)");
         RiskCheck.enterBy(ledger.desk().limitsOf(key.trader()), terms, atMicros);
         ContractState.requireOpen(ledger.desk(), key.contract(), atMicros);
         RiskCheck.order(ledger, key, terms, submit.checked().holding(), 0, !operator.isEmpty());
@@ -80,7 +84,7 @@ final class OrderChanges {
                 submit.decidedAtMicros(),
                 ledger.positions().complete(),
                 submit.vagueDate(),
-                false,
+                forCustomer,
                 null));
         return true;
     }

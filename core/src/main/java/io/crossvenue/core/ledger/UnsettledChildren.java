@@ -2,6 +2,7 @@ package io.crossvenue.core.ledger;
 
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.PositionKey;
 import io.crossvenue.core.order.Side;
 import java.util.HashMap;
 import java.util.Map;
@@ -9,9 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Running totals of the unsettled children of one trader's open orders, so that no close has to visit those orders. */
 final class UnsettledChildren {
-    private final Map<ContractSide, Map<String, Total>> totals = new HashMap<>();
+    private final Map<PositionSide, Map<String, Total>> totals = new HashMap<>();
 
-    private record ContractSide(String contract, Side yesSide) {}
+    private record PositionSide(PositionKey position, Side yesSide) {}
 
     /**
      * @param size what the children may yet add to the position
@@ -28,8 +29,8 @@ final class UnsettledChildren {
     }
 
     /** It is good until the next change. */
-    Map<String, Total> byVenue(String contract, Side yesSide) {
-        return totals.getOrDefault(new ContractSide(contract, yesSide), Map.of());
+    Map<String, Total> byVenue(PositionKey position, Side yesSide) {
+        return totals.getOrDefault(new PositionSide(position, yesSide), Map.of());
     }
 
     void put(@Nullable Order old, Order order) {
@@ -43,8 +44,8 @@ final class UnsettledChildren {
         if (order.isFinal() || order.unsettledChildren().isEmpty()) {
             return;
         }
-        ContractSide where =
-                new ContractSide(order.key().contract(), order.terms().yesSide());
+        PositionSide where =
+                new PositionSide(PositionKey.of(order), order.terms().yesSide());
         Map<String, Total> byVenue = totals.computeIfAbsent(where, first -> new HashMap<>());
         for (Child child : order.unsettledChildren()) {
             boolean closing =

@@ -38,9 +38,4 @@ public record OrderKey(String trader, String contract, String clientOrderId) {
             at += Character.charCount(c);
         }
     }
-
-    /** What all of this trader's orders in this contract have in common. */
-    public OrderKey withoutId() {
-        return new OrderKey(trader, contract, "");
-    }
 }

@@ -11,6 +11,7 @@ import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.core.order.Outcome;
+import io.crossvenue.core.order.PositionKey;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
@@ -87,7 +88,8 @@ class ManyClosesTest {
     }
 
     private Long closable(long except) {
-        return Closable.byVenue(shard.leader.ahead(), "T", "C", CLOSE, except).get("A");
+        return Closable.byVenue(shard.leader.ahead(), new PositionKey("T", "C"), CLOSE, except)
+                .get("A");
     }
 
     private long rest(Terms terms) {

@@ -8,6 +8,7 @@ import io.crossvenue.core.ledger.EntryEffects;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.core.order.PositionKey;
 import io.crossvenue.router.Codec;
 import io.crossvenue.router.shard.replica.AdoptionCheck;
 import java.lang.reflect.Method;
@@ -84,8 +85,8 @@ public final class SecondLedger implements AdoptionCheck {
         OrderKey key = order.key();
         compare("order by number", ledger -> versionOf(ledger.orders().byNumber(order.number())));
         compare("order by key", ledger -> versionOf(ledger.orders().byKey(key)));
-        compare("closing orders", ledger -> ledger.orders().closing(key));
-        compare("position", ledger -> ledger.positions().of(key.trader(), key.contract()));
+        compare("closing orders", ledger -> ledger.orders().closing(PositionKey.of(order)));
+        compare("position", ledger -> ledger.positions().of(order.holder(), key.contract()));
         compare("desk's position", ledger -> ledger.positions().in(key.contract()));
     }
 

@@ -117,7 +117,8 @@ final class LeaderCalls {
             Refusal noRoom = noRoom(call);
             if (noRoom != null) {
                 return CompletableFuture.failedFuture(noRoom);
-            } else if (call instanceof Call.Submit submit && !throttle.admits(by, submits, nowNs)) {
+            } else if (call instanceof Call.Submit submit
+                    && !throttle.admits(links.desk().holderOf(by, submit.terms()), submits, nowNs)) {
                 host.count(RouterEvent.OVERLOADED);
                 CompletableFuture<T> refused = new CompletableFuture<>();
                 turnAway(submit, refused::completeExceptionally);

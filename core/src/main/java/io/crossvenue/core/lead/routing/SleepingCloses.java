@@ -4,7 +4,7 @@ import io.crossvenue.core.lead.jobs.Proposals;
 import io.crossvenue.core.ledger.Closable;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Order;
-import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.core.order.PositionKey;
 import io.crossvenue.core.order.Side;
 import java.util.HashMap;
 import java.util.Map;
@@ -21,10 +21,10 @@ final class SleepingCloses {
     private final OrderScheduler scheduler;
     private final Map<Position, Sleepers> byPosition = new HashMap<>();
 
-    /** A trader and a contract, and the side of YES that closes. */
-    private record Position(OrderKey owner, Side side) {
+    /** A holder and a contract, and the side of YES that closes. */
+    private record Position(PositionKey owner, Side side) {
         static Position of(Order order) {
-            return new Position(order.key().withoutId(), order.terms().yesSide());
+            return new Position(PositionKey.of(order), order.terms().yesSide());
         }
     }
 
@@ -70,9 +70,9 @@ final class SleepingCloses {
             return;
         }
         for (Side side : Side.values()) {
-            Position position = new Position(order.key().withoutId(), side);
+            Position position = new Position(PositionKey.of(order), side);
             Sleepers sleepers = byPosition.get(position);
-            if (sleepers == null || !proposals.ledger().orders().anyClosing(order.key())) {
+            if (sleepers == null || !proposals.ledger().orders().anyClosing(order)) {
                 byPosition.remove(position);
             } else {
                 remove(sleepers, order); // Its own change wakes it.
@@ -90,9 +90,8 @@ final class SleepingCloses {
     }
 
     private void wakeAffected(Position position, Sleepers sleepers) {
-        OrderKey owner = position.owner;
-        Map<String, Long> closable =
-                Closable.onEveryVenue(proposals.ledger(), owner.trader(), owner.contract(), position.side, 0);
+        PositionKey owner = position.owner;
+        Map<String, Long> closable = Closable.onEveryVenue(proposals.ledger(), owner, position.side, 0);
         boolean takerIsOut = Closable.takerIsOut(proposals.ledger(), owner, position.side);
         Map<String, Long> before = sleepers.closable;
         if (takerIsOut != sleepers.takerIsOut || !closable.equals(before)) {

@@ -1,9 +1,10 @@
 package io.crossvenue.core.lead.routing;
 
+import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.lead.liquidity.VenueQueues;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.order.Order;
-import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.core.order.PositionKey;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;
 import org.jspecify.annotations.Nullable;
@@ -28,9 +29,8 @@ record Taker(
         return new Taker(trader, contract, terms, terms.size(), null, new OrderWork(nowNs), time, nowNs);
     }
 
-    /** It has no id. */
-    OrderKey key() {
-        return new OrderKey(trader, contract, "");
+    PositionKey position(Desk desk) {
+        return order == null ? new PositionKey(desk.holderOf(trader, terms), contract) : PositionKey.of(order);
     }
 
     /** In prices of YES. */

@@ -8,7 +8,7 @@ import io.crossvenue.core.ledger.Closable;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Order;
-import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.core.order.PositionKey;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.plan.Offer;
 import java.util.ArrayList;
@@ -18,7 +18,7 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * Makes reduce-only orders give way to their trader's ordinary ones. If both had a child for the same part of a position,
+ * Makes reduce-only orders give way to their holder's ordinary ones. If both had a child for the same part of a position,
  * the close could fill last and pass zero. So the ordinary order waits until the close's child has ended.
  */
 final class YieldingCloses {
@@ -29,8 +29,8 @@ final class YieldingCloses {
     private final Liquidity liquidity;
     private final OrderScheduler scheduler;
     private final SleepingCloses sleeping;
-    /** By trader and contract, and then by the number of the order that waits. */
-    private final Map<OrderKey, Map<Long, Map<String, Long>>> wantedByVenue = new HashMap<>();
+    /** By position, and then by the number of the order that waits. */
+    private final Map<PositionKey, Map<Long, Map<String, Long>>> wantedByVenue = new HashMap<>();
 
     YieldingCloses(Proposals proposals, Liquidity liquidity, OrderScheduler scheduler) {
         this.proposals = proposals;
@@ -41,7 +41,7 @@ final class YieldingCloses {
 
     /** Returns the plan with a wait in place of each child that must let a close leave first, and asks those closes to leave. */
     List<PlanStep> makeWay(Order order, OrderTime time, List<PlanStep> plan) {
-        if (!proposals.ledger().orders().anyClosing(order.key())
+        if (!proposals.ledger().orders().anyClosing(order)
                 || order.terms().options().reduceOnly()) {
             return plan;
         }
@@ -51,12 +51,15 @@ final class YieldingCloses {
         for (PlanStep step : plan) {
             if (step instanceof PlanStep.Take take
                     && take.leg().size()
-                            > room(order.key(), order.terms(), take.leg().book())) {
+                            > room(
+                                    PositionKey.of(order),
+                                    order.terms(),
+                                    take.leg().book())) {
                 Offer leg = take.leg();
                 wanted.merge(leg.venue(), leg.size(), Long::sum);
                 steps.add(new PlanStep.Wait(PlanStep.Reason.CLOSE_LEAVING, leg, forNs));
             } else if (step instanceof PlanStep.Rest rest
-                    && rest.size() > room(order.key(), order.terms(), rest.book())) {
+                    && rest.size() > room(PositionKey.of(order), order.terms(), rest.book())) {
                 wanted.merge(rest.book().venue(), rest.size(), Long::sum);
                 steps.add(new PlanStep.Wait(PlanStep.Reason.CLOSE_LEAVING, rest.size(), forNs));
             } else {
@@ -65,10 +68,10 @@ final class YieldingCloses {
         }
         if (!wanted.isEmpty()) {
             wantedByVenue
-                    .computeIfAbsent(order.key().withoutId(), first -> new TreeMap<>())
+                    .computeIfAbsent(PositionKey.of(order), first -> new TreeMap<>())
                     .put(order.number(), wanted);
-            Map<String, Long> left = left(order.key(), order.terms());
-            proposals.ledger().orders().closing(order.key()).stream()
+            Map<String, Long> left = left(PositionKey.of(order), order.terms());
+            proposals.ledger().orders().closing(PositionKey.of(order)).stream()
                     .filter(close -> close.terms().yesSide() == order.terms().yesSide())
                     .forEach(close -> withdraw(close, left));
         }
@@ -82,7 +85,7 @@ final class YieldingCloses {
     void changed(Order order) {
         sleeping.changed(order);
         if (order.terms().options().reduceOnly()) {
-            waitingBeside(order.key()).keySet().forEach(scheduler::now);
+            waitingBeside(order).keySet().forEach(scheduler::now);
         }
     }
 
@@ -96,7 +99,7 @@ final class YieldingCloses {
     /** Call it after each decision. An order keeps its share until then, since its plan can have an earlier close decided first. */
     void decided(Order order, List<PlanStep.Wait> waits) {
         watch(order);
-        Map<Long, Map<String, Long>> waiting = waitingBeside(order.key());
+        Map<Long, Map<String, Long>> waiting = waitingBeside(order);
         if (waiting.isEmpty()) {
             return;
         }
@@ -108,23 +111,26 @@ final class YieldingCloses {
                 && waiting.remove(order.number()) != null) {
             sleeping.wakeBeside(order);
             if (waiting.isEmpty()) {
-                wantedByVenue.remove(order.key().withoutId());
+                wantedByVenue.remove(PositionKey.of(order));
             }
         }
     }
 
     /** Whether a close would have to leave before the order could send so much to the book. */
     boolean inTheWay(Order order, Book book, long size) {
-        return !order.terms().options().reduceOnly() && size > room(order.key(), order.terms(), book);
+        return proposals.ledger().orders().anyClosing(order)
+                && !order.terms().options().reduceOnly()
+                && size > room(PositionKey.of(order), order.terms(), book);
     }
 
     /** The most that an ordinary order may plan for the book. It has no bound while the order can wait for closes to leave. */
     long mostBeside(Taker taker, Book book) {
-        long room = room(taker.key(), taker.terms(), book);
+        PositionKey key = taker.position(proposals.ledger().desk());
+        long room = room(key, taker.terms(), book);
         if (room >= taker.terms().size()) {
             return Long.MAX_VALUE;
         }
-        List<Child> closing = Closable.children(proposals.ledger(), taker.key(), taker.side(), book.venue());
+        List<Child> closing = Closable.children(proposals.ledger(), key, taker.side(), book.venue());
         return taker.time().waitNs() > 0
                         && closing.stream()
                                 .allMatch(child -> liquidity.gateway(child).waitedNs(child.id()) < Gateway.STUCK_NS)
@@ -133,9 +139,9 @@ final class YieldingCloses {
     }
 
     /** What a close may still send to each venue, after the orders that wait. A size is negative where it must withdraw. */
-    Map<String, Long> left(OrderKey key, Terms terms) {
-        Map<String, Long> left = Closable.byVenue(proposals.ledger(), key.trader(), key.contract(), terms, 0);
-        waitingBeside(key).forEach((number, wanted) -> {
+    Map<String, Long> left(PositionKey key, Terms terms) {
+        Map<String, Long> left = Closable.byVenue(proposals.ledger(), key, terms, 0);
+        wantedByVenue.getOrDefault(key, Map.of()).forEach((number, wanted) -> {
             Order other = proposals.ledger().orders().byNumber(number);
             if (other != null && other.terms().yesSide() == terms.yesSide()) {
                 wanted.forEach((venue, size) -> left.computeIfPresent(venue, (same, held) -> held - size));
@@ -147,7 +153,7 @@ final class YieldingCloses {
     /** Cancels a close's resting children where a bust, an adjustment or another order has left too little to close. */
     void withdrawExcess(Order order) {
         if (order.terms().options().reduceOnly()) {
-            withdraw(order, left(order.key(), order.terms()));
+            withdraw(order, left(PositionKey.of(order), order.terms()));
         }
     }
 
@@ -159,11 +165,11 @@ final class YieldingCloses {
                 .forEach(child -> liquidity.gateway(child).cancel(child.id()));
     }
 
-    private Map<Long, Map<String, Long>> waitingBeside(OrderKey key) {
-        return wantedByVenue.isEmpty() ? Map.of() : wantedByVenue.getOrDefault(key.withoutId(), Map.of());
+    private Map<Long, Map<String, Long>> waitingBeside(Order order) {
+        return wantedByVenue.isEmpty() ? Map.of() : wantedByVenue.getOrDefault(PositionKey.of(order), Map.of());
     }
 
-    private long room(OrderKey key, Terms terms, Book book) {
+    private long room(PositionKey key, Terms terms, Book book) {
         return Closable.roomBeside(proposals.ledger(), key, terms, book.venue());
     }
 }

@@ -5,7 +5,6 @@ import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.ledger.OrderTable;
 import io.crossvenue.core.ledger.OrderWeight;
 import io.crossvenue.core.order.Order;
-import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.position.Positions;
 
 /**
@@ -47,9 +46,8 @@ public record OrderBudget(long bytesMax, long orderBytesMax) {
     }
 
     /** Positions may take as much again as orders. Past that, traders go on only in the contracts where they have one. */
-    void checkPosition(Positions positions, OrderKey key) {
-        if (positions.bytes() >= bytesMax
-                && !positions.of(key.trader(), key.contract()).hasTraded()) {
+    void checkPosition(Positions positions, String holder, String contract) {
+        if (positions.bytes() >= bytesMax && !positions.of(holder, contract).hasTraded()) {
             throw new Refusal(
                     RefusalCode.NO_CAPACITY,
                     "this shard's positions have taken the " + (bytesMax >> 20)

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.function.LongSupplier;
 
 /**
- * The queue in which new orders wait for a leader's thread, with traders taking turns. Only a slice of them is let in
+ * The queue in which new orders wait for a leader's thread, with traders and brokers' customers taking turns. Only a slice of them is let in
  * before the thread must see to its sockets again, so Raft, cancels, venues' reports and feeds always come first, and new
  * orders get the time left.
  *
