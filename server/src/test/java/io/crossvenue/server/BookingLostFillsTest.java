@@ -277,6 +277,18 @@ class BookingLostFillsTest {
         assertThat(book("alder", KNOWN + LOST).exit()).isZero();
     }
 
+    @Test
+    void aFillThatTheClusterHasBookedAgainCountsAsBooked() throws IOException {
+        book("alder", KNOWN + LOST);
+        ObjectNode first = (ObjectNode) router.adjustments.get(0);
+        String id = first.path("id").asText();
+        adjust(id + "~undo", -2);
+        router.adjustments.add(first.deepCopy().put("id", id + ".2"));
+
+        assertThat(book("alder", KNOWN + LOST).exit()).isZero();
+        assertThat(booked()).hasSize(4);
+    }
+
     private ObjectNode adjust(String id, int size) {
         ObjectNode row = ApiClient.JSON
                 .createObjectNode()

@@ -3,6 +3,7 @@ package io.crossvenue.client.admin;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.crossvenue.api.json.Words;
 import io.crossvenue.client.ApiClient;
+import io.crossvenue.core.desk.BookedFill;
 import io.crossvenue.core.money.Sizes;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -14,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,8 +24,6 @@ import org.jspecify.annotations.Nullable;
  * names the child.
  */
 final class EarlierBookings {
-    private static final String PREFIX = "missing-";
-    private static final Pattern OF_A_FILL = Pattern.compile(PREFIX + "[0-9a-f-]{36}");
     private static final String UNDO = "~undo";
 
     private final Map<String, JsonNode> byId = new HashMap<>();
@@ -43,20 +41,30 @@ final class EarlierBookings {
     }
 
     static String idOf(RecordedFill fill) {
-        return PREFIX + UUID.nameUUIDFromBytes(fill.identity().toString().getBytes(StandardCharsets.UTF_8));
+        return BookedFill.ID_PREFIX
+                + UUID.nameUUIDFromBytes(fill.identity().toString().getBytes(StandardCharsets.UTF_8));
     }
 
     static String noteOf(RecordedFill fill) {
-        return "reconciled: " + fill.execId() + " of " + fill.childId();
+        return BookedFill.note(fill.execId(), fill.childId());
     }
 
     @Nullable
     JsonNode of(RecordedFill fill) {
-        return byId.isEmpty() ? null : byId.get(idOf(fill));
+        return byId.isEmpty() ? null : byId.get(lastIdOf(fill));
     }
 
     boolean undone(RecordedFill fill) {
-        return undos.contains(idOf(fill) + UNDO);
+        return undos.contains(lastIdOf(fill) + UNDO);
+    }
+
+    /** The cluster books a fill again if it has come back and been lost again. */
+    String lastIdOf(RecordedFill fill) {
+        String id = idOf(fill);
+        while (byId.containsKey(BookedFill.nextId(id))) {
+            id = BookedFill.nextId(id);
+        }
+        return id;
     }
 
     /** Those with ids of an operator's own that could repair a fill of this time. A transfer's halves cancel out. */
@@ -104,12 +112,12 @@ final class EarlierBookings {
         String id = adjustment.path("id").asText();
         if (id.endsWith(UNDO)) {
             undos.add(id);
-        } else if (OF_A_FILL.matcher(id).matches()) {
+        } else if (BookedFill.isId(id)) {
             String note = adjustment.path("note").asText();
             byId.put(id, adjustment);
             idsByChild
                     .computeIfAbsent(note.substring(note.lastIndexOf(' ') + 1), child -> new ArrayList<>())
-                    .add(id);
+                    .add(BookedFill.firstId(id));
         } else if (!adjustment.path("carried").asBoolean()) {
             byHand.computeIfAbsent(positionOf(adjustment), position -> new ArrayList<>())
                     .add(adjustment);

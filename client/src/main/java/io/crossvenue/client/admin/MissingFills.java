@@ -90,11 +90,11 @@ final class MissingFills implements Reconciliation.Mismatches {
         }
     }
 
-    /** A fill that was booked as lost can come back with a newer backup. */
+    /** A fill that was booked as lost can come back with a newer backup. The cluster undoes only an adjustment that names it. */
     @Override
     public String bookedAgain(FillPair pair) {
         RecordedFill fill = pair.any();
-        return earlier.of(fill) == null || earlier.undone(fill) ? "" : EarlierBookings.idOf(fill);
+        return earlier.of(fill) == null || earlier.undone(fill) ? "" : earlier.lastIdOf(fill);
     }
 
     private long earliestMicros(RecordedFill fill, long nowMicros) {

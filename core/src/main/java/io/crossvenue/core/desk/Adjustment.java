@@ -85,6 +85,12 @@ public record Adjustment(
                 undoId(id), trader, contract, venue, -size, price, -feeMicros, "", operator, 0, carried, account);
     }
 
+    /** The same trade, to be booked under another id. */
+    Adjustment repeated(String newId, String operator) {
+        return new Adjustment(
+                newId, trader, contract, venue, size, price, feeMicros, note, operator, 0, carried, account);
+    }
+
     static String undoId(String id) {
         return id + UNDO;
     }

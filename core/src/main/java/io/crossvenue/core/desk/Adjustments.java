@@ -31,6 +31,11 @@ public final class Adjustments {
         return byId.values();
     }
 
+    /** Those whose ids begin so. */
+    public List<Adjustment> startingWith(String prefix) {
+        return byId.startingWith(prefix);
+    }
+
     public Stream<Adjustment> in(String contract) {
         return byPosition.startingWith(position(contract, "")).stream().flatMap(List::stream);
     }
