@@ -32,6 +32,7 @@ const REASONS = {
   "cancel-awaits-halted-venue": "It is being cancelled, but a child rests on a venue that has halted.",
   "no-funds": "The size within the limit is on a venue where the desk has too little cash.",
   "nothing-to-close": "Nothing is left to close.",
+  "distance-limit": "Its limit was too far from the market when its stop triggered.",
   "router-error": "The router failed on it, and has alerted the operators.",
   "no-venue": "No venue could be reached.",
   "child-cap": "It reached its cap on children.",

@@ -155,6 +155,7 @@ public final class Explanation {
             case NO_FUNDS -> "the size within the limit was on a venue where the desk had too little cash";
             case ROUTER_ERROR -> "the router failed on it";
             case NOTHING_TO_CLOSE -> "nothing was left to close";
+            case DISTANCE_LIMIT -> "its limit was too far from the market when its stop triggered";
             case LEASE -> "its lease lapsed";
             case KILL_SWITCH -> "a kill switch was turned on";
             case EXPIRY -> "its time ran out";

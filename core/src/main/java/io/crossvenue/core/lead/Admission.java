@@ -8,6 +8,7 @@ import io.crossvenue.core.gateway.Availability;
 import io.crossvenue.core.gateway.TokenBucket;
 import io.crossvenue.core.lead.jobs.Proposals;
 import io.crossvenue.core.lead.liquidity.Liquidity;
+import io.crossvenue.core.lead.release.WorkableSizes;
 import io.crossvenue.core.ledger.RiskCheck;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.market.Market;
@@ -64,8 +65,7 @@ final class Admission {
         if (proposals.ledger().orders().finishedCount() >= FINISHED_ORDERS_MAX) {
             throw new Refusal(RefusalCode.NO_CAPACITY, "this shard's archive of finished orders is behind");
         }
-        check(key, terms, books);
-        requireTradable(key, terms, 0, books);
+        checkNew(key, terms, books);
         if (!any(books, this::inContact)) {
             throw new Refusal(RefusalCode.NO_VENUE, "no venue that lists " + key.contract() + " is in contact");
         }
@@ -83,21 +83,36 @@ final class Admission {
             return;
         }
         if (RiskCheck.mayAddRisk(order, wanted)) {
-            check(order.key(), wanted, booksOf(order.key().contract(), wanted));
+            requireListed(order.key(), wanted, booksOf(order.key().contract(), wanted));
+            if (!order.awaitsTrigger()) {
+                requireNear(order.key(), wanted);
+            }
         }
         if (wanted.size() != latest.size() && wanted.size() > order.filled()) {
             requireTradable(order.key(), wanted, order.filled(), liquidity.books(order));
         }
     }
 
-    /** What the market has to say of the terms of a quote, a new order or an amended one. It uses nothing up. */
+    /** What the market has to say of the terms of a quote or a new order. It uses nothing up. */
     void check(OrderKey key, Terms terms) {
-        List<Book> books = booksOf(key.contract(), terms);
-        check(key, terms, books);
-        requireTradable(key, terms, 0, books);
+        checkNew(key, terms, booksOf(key.contract(), terms));
     }
 
-    private void check(OrderKey key, Terms terms, List<Book> books) {
+    /** A stop's limit is meant for the market that triggers it, so its distance is checked only then. */
+    void trigger(Order stop) {
+        requireNear(stop.key(), Objects.requireNonNullElse(stop.amending(), stop.terms()));
+    }
+
+    private void checkNew(OrderKey key, Terms terms, List<Book> books) {
+        requireListed(key, terms, books);
+        if (terms.options().extra().stopPrice() == 0) {
+            requireNear(key, terms);
+        }
+        requireTradable(key, terms, 0, books);
+        WorkableSizes.require(liquidity, books, terms, time.wallMicros());
+    }
+
+    private void requireListed(OrderKey key, Terms terms, List<Book> books) {
         if (liquidity.ended(key.contract())) {
             throw new Refusal(RefusalCode.CONTRACT_CLOSED, "contract " + key.contract() + " is closed");
         }
@@ -119,6 +134,9 @@ final class Admission {
                     "the listings of " + key.contract()
                             + " have stayed crossed; an operator must correct or confirm them");
         }
+    }
+
+    private void requireNear(OrderKey key, Terms terms) {
         int distance = proposals.ledger().desk().limitsOf(key.trader()).distance();
         if (distance != 0) {
             DistanceCheck.require(liquidity, proposals.ledger(), key.contract(), terms, distance);

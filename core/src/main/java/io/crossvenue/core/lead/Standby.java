@@ -149,7 +149,7 @@ final class Standby {
                 || order.amending() != null
                 || order.hold() != null
                 || order.unanswered()
-                || order.free() > 0) {
+                || order.toRest() > 0) {
             return false;
         }
         Side side = order.terms().side();

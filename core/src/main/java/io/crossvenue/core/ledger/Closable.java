@@ -91,20 +91,30 @@ public final class Closable {
     /** Throws a {@link Refusal} if a new or amended order has nothing to close. */
     static void require(Ledger ledger, PositionKey key, Terms terms, long amended) {
         ledger.positions().requireComplete();
-        if (total(ledger, key, terms, amended) == 0) {
+        if (total(ledger, key, terms, amended) == 0 && !mayWait(ledger, key, terms)) {
             throw new Refusal(
                     RefusalCode.NOTHING_TO_CLOSE,
                     whyNothing(ledger.positions().of(key.holder(), key.contract()), key, terms));
         }
     }
 
+    /** A stop may protect a position that other closes are already offering. */
+    private static boolean mayWait(Ledger ledger, PositionKey key, Terms terms) {
+        return terms.options().extra().stopPrice() != 0
+                && isHeld(ledger.positions().of(key.holder(), key.contract()), terms);
+    }
+
+    private static boolean isHeld(TraderPosition position, Terms terms) {
+        return position.parts().stream()
+                .anyMatch(part -> terms.yesSide().cost(part.cost().size()) < 0
+                        && terms.options().allows(part.venue()));
+    }
+
     private static String whyNothing(TraderPosition position, PositionKey key, Terms terms) {
         if (position.carried() != 0) {
             return "the position in " + key.contract()
                     + " is from before the upgrade, and has no venue until an operator gives it one with 'admin adjust --carried'";
-        } else if (position.parts().stream()
-                .anyMatch(part -> terms.yesSide().cost(part.cost().size()) < 0
-                        && terms.options().allows(part.venue()))) {
+        } else if (isHeld(position, terms)) {
             return "open orders may already close the position in " + key.contract() + "; cancel them first";
         }
         return Holders.describe(key.holder()) + " is not " + (terms.yesSide() == Side.SELL ? "long" : "short") + " of "

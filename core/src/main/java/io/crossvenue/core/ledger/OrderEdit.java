@@ -49,6 +49,7 @@ public sealed interface OrderEdit extends Command {
     /**
      * This much of a stop or a sliced order may trade from now on. The first release of a stop is its trigger.
      *
+     * @param size the ledger releases less if less is due
      * @param marketPrice what triggered the stop; any later release ignores it
      */
     record Release(long order, @Hundredths long size, int marketPrice) implements OrderEdit {

@@ -70,7 +70,7 @@ public final class Ladder {
         return cells;
     }
 
-    /** Says which updates the book must see, besides each level that goes: those off the tick, with size at that price or better, or on these bits. */
+    /** Says which updates the book must see, besides a first level and each that goes: those off the tick, with size at that price or better, or on these bits. */
     void notice(Outcome listed, int tick, int watchedPrice, long watchedBits) {
         cells[HEADER] = (cells[HEADER] & (BIDS | FIELD_MASK))
                 | ((long) tick << TICK_SHIFT)
@@ -92,6 +92,7 @@ public final class Ladder {
         if (tick == 0
                 || venuePrice % tick != 0
                 || size <= 0
+                || depth(cells) == 0
                 || (long) sign(cells) * price <= header >> SIZE_BITS
                 || (cells[WATCHED_BITS] & Book.bitOf(price)) != 0
                 || isFull(cells)) {

@@ -141,5 +141,6 @@ public record OrderOptions(
                 "workForMs must be from 0 to " + WORK_FOR_MILLIS_MAX);
         Refusal.require(immediate || workForMillis == UNSET, "workForMs is only for ioc");
         Refusal.require(!immediate || !postOnly, "postOnly is only for gtd and gtc");
+        extra.check(timeInForce);
     }
 }

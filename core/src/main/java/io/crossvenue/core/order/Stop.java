@@ -41,7 +41,9 @@ public enum Stop {
     /** The lease that it was sent under has lapsed. */
     LEASE(Status.CANCELLED),
     /** A bug in the router kept it from going on. */
-    ROUTER_ERROR(Status.CANCELLED);
+    ROUTER_ERROR(Status.CANCELLED),
+    /** When its stop triggered, its limit reached further past the market than its trader's limit on distance allows. */
+    DISTANCE_LIMIT(Status.CANCELLED);
 
     private final Status unlessFilled;
 

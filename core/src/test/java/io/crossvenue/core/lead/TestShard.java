@@ -50,6 +50,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /** A leader, its committed ledger and two scripted venues, A and B, with one contract. Commits happen when told. */
 final class TestShard implements LeaderListener, Ledger.Listener {
@@ -76,6 +77,8 @@ final class TestShard implements LeaderListener, Ledger.Listener {
 
     /** The leader asks for one whenever it has an order to decide for. */
     int entriesWanted;
+    /** Hears each committed version of an order. */
+    Consumer<Order> onChange = order -> {};
 
     private final Deque<CommandBatch> uncommitted = new ArrayDeque<>();
     private final List<Order> accepted = new ArrayList<>();
@@ -274,6 +277,7 @@ final class TestShard implements LeaderListener, Ledger.Listener {
     @Override
     public void changed(Order order) {
         standby.follow(order);
+        onChange.accept(order);
         if (order.fills().size() + order.corrections().size() + order.children().size() < 50) {
             assertThat(OrderFormat.unpack(
                             OrderFormat.pack(order, new ByteWriter(0)).toBytes()))

@@ -46,6 +46,7 @@ final class Causes {
             case NO_FUNDS -> "the size within the limit is on a venue where the desk has too little cash";
             case NOTHING_TO_CLOSE -> "nothing is left to close";
             case ROUTER_ERROR -> "the router failed on this order";
+            case DISTANCE_LIMIT -> "its limit was too far from the market when its stop triggered";
             case LEASE -> "its lease has lapsed";
             case KILL_SWITCH -> "kill switch";
             case EXPIRY -> "reached its ExpireTime";

@@ -6,6 +6,7 @@ import io.crossvenue.core.lead.jobs.Decisions;
 import io.crossvenue.core.lead.jobs.Place;
 import io.crossvenue.core.lead.jobs.Proposals;
 import io.crossvenue.core.lead.liquidity.Liquidity;
+import io.crossvenue.core.lead.release.OrderReleases;
 import io.crossvenue.core.lead.routing.OrderWork;
 import io.crossvenue.core.lead.routing.PatientOrders;
 import io.crossvenue.core.lead.routing.Routing;
@@ -16,20 +17,28 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Keeps an eye on the books for orders that wait for size, and on the clock for their expiry. */
+/** Keeps an eye on the books for orders that wait for size, and on the clock for their expiry and their release. */
 public final class RestingOrders implements PatientOrders {
 
     private final Liquidity liquidity;
     private final ContractQueue.Context context;
     private final Time time;
     private final Expiries expiries;
+    private final OrderReleases releases;
     private final Map<String, ContractQueue> contracts = new LinkedHashMap<>();
     private final Map<Long, Place> places = new HashMap<>();
 
     private boolean started;
 
     public RestingOrders(
-            Proposals proposals, Liquidity liquidity, Routing routing, Decisions decisions, Time time, int shards) {
+            Proposals proposals,
+            Liquidity liquidity,
+            Routing routing,
+            Decisions decisions,
+            OrderReleases releases,
+            Time time,
+            int shards) {
+        this.releases = releases;
         this.liquidity = liquidity;
         this.time = time;
         context = new ContractQueue.Context(proposals, liquidity, routing, decisions, time, shards);
@@ -48,6 +57,7 @@ public final class RestingOrders implements PatientOrders {
             return;
         }
         expiries.follow(order);
+        releases.follow(order);
 
         String contract = order.key().contract();
         ContractQueue queue = contracts.computeIfAbsent(contract, this::open);
@@ -68,6 +78,7 @@ public final class RestingOrders implements PatientOrders {
     public void start() {
         started = true;
         expiries.start();
+        releases.start();
         watchBooks();
     }
 
@@ -85,6 +96,7 @@ public final class RestingOrders implements PatientOrders {
 
     public void close() {
         contracts.values().forEach(ContractQueue::close);
+        releases.close();
     }
 
     private ContractQueue open(String contract) {

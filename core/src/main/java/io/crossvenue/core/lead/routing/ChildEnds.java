@@ -102,11 +102,12 @@ public record ChildEnds(
         }
     }
 
-    /** A large standing order takes each refill with a child of its own. That is no churn, and must not pause it. */
+    /** A large standing order takes each refill with a child of its own, and so do slices and icebergs. That is no churn, and must not pause it. */
     private static boolean isProgress(Order order, Child child) {
         return child.filled() > 0
                 && !order.terms().immediate()
-                && order.children().size() > FILLED_CHILDREN_COUNTED;
+                && (order.children().size() > FILLED_CHILDREN_COUNTED
+                        || order.terms().options().extra().worked());
     }
 
     private void learnTerms(Order order, Child child, @Nullable Book book) {

@@ -168,7 +168,7 @@ public record ChildRecalls(
     /** How far the open order's nearest child rests behind its venue's best price. It is 0 if the order has size to place. */
     public int distance(Order order) {
         Side side = order.terms().yesSide();
-        long nearest = order.free() > 0 ? 0 : Dollars.ONE;
+        long nearest = order.toRest() > 0 ? 0 : Dollars.ONE;
         for (Child child : order.unsettledChildren()) {
             Book book = rests(child) ? liquidity.bookOf(order, child) : null;
             if (book != null) {

@@ -109,7 +109,8 @@ public record Moves(
         }
         end(order, work);
         Terms wanted = Objects.requireNonNullElse(order.amending(), order.terms());
-        long size = wanted.size() - order.reserved() + likelyLeft(order, comingBack(order));
+        long size =
+                Math.min(wanted.size(), order.releasedSize()) - order.reserved() + likelyLeft(order, comingBack(order));
         boolean timid = wanted.side().cost(wanted.limit() - move.limit) < 0;
         if (size > 0 && !timid && order.stop() == null && move.untilNs - time.nowNs() > 0) {
             hold(order, work, new Move(Planner.split(move.legs, wanted.side(), size), move.limit, move.untilNs));

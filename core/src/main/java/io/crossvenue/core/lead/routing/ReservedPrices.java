@@ -65,7 +65,7 @@ public final class ReservedPrices {
     public void inherit(Order order) {
         Child child = order.stop() == null ? lastWithdrawn(order) : null;
         if (child != null
-                && (order.free() > 0 || takerInTheWay(order, child.venue(), Liquidity.ownChild(order, child)))) {
+                && (order.toRest() > 0 || takerInTheWay(order, child.venue(), Liquidity.ownChild(order, child)))) {
             reserve(order, scheduler.workOf(order), child);
         }
     }

@@ -173,7 +173,7 @@ public final class RestingPlacement {
 
     /** Whether one more child, were it granted, would go to a withdrawn child's size and not to size that waits. */
     public static boolean hasChildToSpare(Order order) {
-        return !(order.atChildCap() && order.free() > 0);
+        return !(order.atChildCap() && order.toRest() > 0);
     }
 
     /** A child gives up its place in the queue for a cent, or for the last step to its limit. */

@@ -79,6 +79,54 @@ final class YieldingCloses {
     }
 
     /**
+     * A stop that has triggered closes before its trader's other closes, such as one that rests to take a profit. This asks
+     * those in its way to leave, and returns whether it waits for any.
+     */
+    boolean clearWayForStop(Order order) {
+        Terms terms = order.terms();
+        if (!isStop(terms) || !terms.options().reduceOnly() || order.awaitsTrigger()) {
+            return false;
+        }
+        Map<String, Long> wanted = left(PositionKey.of(order), terms);
+        wanted.replaceAll((venue, size) -> Math.max(0, size));
+        long lacking = order.stop() != null
+                ? 0
+                : order.free()
+                        - wanted.values().stream().mapToLong(Long::longValue).sum();
+        boolean waits = false;
+        for (Order close :
+                lacking > 0 ? proposals.ledger().orders().closing(PositionKey.of(order)) : List.<Order>of()) {
+            for (Child child : close.unsettledChildren()) {
+                if (lacking > 0
+                        && !isStop(close.terms())
+                        && close.terms().yesSide() == terms.yesSide()
+                        && child.intent().resting()
+                        && !child.state().ended()
+                        && terms.options().allows(child.venue())) {
+                    wanted.merge(child.venue(), Math.min(lacking, child.atRisk()), Long::sum);
+                    lacking -= child.atRisk();
+                    waits = true;
+                    if (!liquidity.gateway(child).cancelling(child.id())) {
+                        liquidity.gateway(child).cancel(child.id());
+                    }
+                }
+            }
+        }
+        if (waits) {
+            wantedByVenue
+                    .computeIfAbsent(PositionKey.of(order), first -> new TreeMap<>())
+                    .put(order.number(), wanted);
+        } else {
+            stopWaiting(order);
+        }
+        return waits;
+    }
+
+    private static boolean isStop(Terms terms) {
+        return terms.options().extra().stopPrice() != 0;
+    }
+
+    /**
      * Wakes those whom a change of this order may help. A mere decision must wake nobody: a waiting order's plan can have an
      * earlier close decided first, so two waiting orders would wake each other for ever.
      */
@@ -104,11 +152,21 @@ final class YieldingCloses {
             return;
         }
         if (order.terms().options().reduceOnly()) {
-            if (!order.isFinal()) {
+            if (order.awaitsTrigger()) {
+                return;
+            } else if (!order.isFinal()) {
                 scheduler.later(order, scheduler.workOf(order), LOOK_NS);
+            } else {
+                stopWaiting(order);
             }
-        } else if (waits.stream().noneMatch(wait -> wait.reason() == PlanStep.Reason.CLOSE_LEAVING)
-                && waiting.remove(order.number()) != null) {
+        } else if (waits.stream().noneMatch(wait -> wait.reason() == PlanStep.Reason.CLOSE_LEAVING)) {
+            stopWaiting(order);
+        }
+    }
+
+    private void stopWaiting(Order order) {
+        Map<Long, Map<String, Long>> waiting = waitingBeside(order);
+        if (!waiting.isEmpty() && waiting.remove(order.number()) != null) {
             sleeping.wakeBeside(order);
             if (waiting.isEmpty()) {
                 wantedByVenue.remove(PositionKey.of(order));
@@ -143,7 +201,9 @@ final class YieldingCloses {
         Map<String, Long> left = Closable.byVenue(proposals.ledger(), key, terms, 0);
         wantedByVenue.getOrDefault(key, Map.of()).forEach((number, wanted) -> {
             Order other = proposals.ledger().orders().byNumber(number);
-            if (other != null && other.terms().yesSide() == terms.yesSide()) {
+            if (other != null
+                    && other.terms().yesSide() == terms.yesSide()
+                    && !(isStop(terms) && other.terms().options().reduceOnly())) {
                 wanted.forEach((venue, size) -> left.computeIfPresent(venue, (same, held) -> held - size));
             }
         });

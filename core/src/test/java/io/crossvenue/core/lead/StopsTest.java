@@ -1,0 +1,276 @@
+package io.crossvenue.core.lead;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossvenue.core.desk.Adjustment;
+import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.Finality;
+import io.crossvenue.core.desk.Limits;
+import io.crossvenue.core.market.Book;
+import io.crossvenue.core.money.Sizes;
+import io.crossvenue.core.order.ChildState;
+import io.crossvenue.core.order.ExtraTerms;
+import io.crossvenue.core.order.OrderOptions;
+import io.crossvenue.core.order.Outcome;
+import io.crossvenue.core.order.Side;
+import io.crossvenue.core.order.Status;
+import io.crossvenue.core.order.Stop;
+import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.order.TimeInForce;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A bids 0.50 and B 0.49, and both bid 0.44 behind that. Most stops sell once the best bid is at 0.45. */
+class StopsTest {
+    private final TestShard shard = new TestShard(Finality.ORDERED);
+
+    @BeforeEach
+    void quote() {
+        bid(shard.a, 5_000, 100);
+        bid(shard.b, 4_900, 100);
+        for (ScriptedVenue venue : List.of(shard.a, shard.b)) {
+            bid(venue, 4_400, 100);
+            venue.asks(5_600, 100);
+        }
+        shard.waitMillis(2_000);
+    }
+
+    @Test
+    void itWaitsUntilEveryVenueHasReachedItAndThenTradesWithinItsLimit() {
+        long order = shard.submit(stop());
+
+        bid(shard.a, 5_000, 0);
+        assertWaits(order);
+        assertThat(shard.order(order).status()).isEqualTo(Status.WORKING);
+
+        bid(shard.b, 4_900, 0);
+        shard.waitMillis(2);
+        assertThat(shard.order(order).released().triggerPrice()).isEqualTo(4_400);
+        assertThat(shard.order(order).reserved()).isEqualTo(100_00);
+    }
+
+    @Test
+    void oneThatIsAlreadyReachedTriggersInItsOwnEntry() {
+        long sell = shard.submit(stop(Side.SELL, Outcome.YES, 5_000, 4_000));
+        long buyNo = shard.submit(stop(Side.BUY, Outcome.NO, 5_000, 6_000));
+        long buy = shard.submit(stop(Side.BUY, Outcome.YES, 5_700, 6_000));
+
+        assertThat(shard.order(sell).children()).isNotEmpty();
+        assertThat(shard.order(buyNo).released().triggerPrice()).isEqualTo(5_000);
+        assertWaits(buy);
+    }
+
+    @Test
+    void anEmptyMarketTriggersNothingUntilItShowsAPrice() {
+        long order = shard.submit(stop());
+        List.of("A", "B").forEach(venue -> shard.market.feed(venue).reset(0, Book.State.OPEN));
+        assertWaits(order);
+
+        bid(shard.a, 4_500, 10);
+        shard.waitMillis(2);
+        assertThat(shard.order(order).awaitsTrigger()).isFalse();
+    }
+
+    @Test
+    void aLevelThatIsReplacedWithinOneBatchTriggersNothing() {
+        long order = shard.submit(stop());
+        bid(shard.b, 4_900, 0);
+
+        shard.a.shows(true, 5_000, 0);
+        shard.waitMillis(5);
+        bid(shard.a, 5_100, 100);
+
+        assertWaits(order);
+    }
+
+    @Test
+    void aHaltedVenuesPriceCountsForNothing() {
+        long order = shard.submit(stop());
+        bid(shard.b, 4_900, 0);
+
+        shard.market.feed("A").halt(true);
+        shard.waitMillis(2);
+
+        assertThat(shard.order(order).awaitsTrigger()).isFalse();
+    }
+
+    @Test
+    void aLostFeedsBetterPriceHoldsItBackForTwoSeconds() {
+        long order = shard.submit(stop());
+        bid(shard.b, 4_900, 0);
+
+        shard.market.feed("A").broke();
+        shard.waitMillis(1_990);
+        assertThat(shard.order(order).awaitsTrigger()).isTrue();
+        shard.waitMillis(50);
+        assertThat(shard.order(order).awaitsTrigger()).isFalse();
+    }
+
+    @Test
+    void nothingTriggersForTwoSecondsAfterAStart() {
+        long order = shard.submit(stop());
+
+        shard.restartOnEmptyBooks();
+        bid(shard.a, 4_400, 100);
+        shard.waitMillis(1_990);
+        assertThat(shard.order(order).awaitsTrigger()).isTrue();
+        shard.waitMillis(20);
+        assertThat(shard.order(order).awaitsTrigger()).isFalse();
+    }
+
+    @Test
+    void theDesksOwnBidHoldsNoStopBack() {
+        long own = shard.submit(TestOrders.on("A", TestOrders.terms(Side.BUY, 30, 5_200, TimeInForce.GTC)));
+        long order = shard.submit(stop());
+        shard.a.reports(ChildState.WORKING, 0);
+        shard.waitMillis(1);
+        bid(shard.a, 5_200, 30);
+
+        bid(shard.a, 5_000, 0);
+        bid(shard.b, 4_900, 0);
+        shard.waitMillis(50);
+
+        assertThat(shard.order(own).reserved()).isEqualTo(30_00);
+        assertThat(shard.order(order).released().triggerPrice()).isEqualTo(4_400);
+    }
+
+    @Test
+    void anotherFirmsBidIsNotTakenForAChildThatHasYetToShow() {
+        shard.submit(TestOrders.on("A", TestOrders.terms(Side.BUY, 100, 5_000, TimeInForce.GTC)));
+        long order = shard.submit(stop());
+
+        bid(shard.b, 4_900, 0);
+
+        assertWaits(order);
+    }
+
+    @Test
+    void aNewLeaderWatchesForItAndDoesNotUndoItsTrigger() {
+        long order = shard.submit(stop());
+        shard.newLeader();
+        shard.waitMillis(1);
+
+        fall();
+        long triggeredAt = shard.order(order).released().triggeredAtMicros();
+        bid(shard.a, 5_000, 100);
+        shard.newLeader();
+        shard.waitMillis(100);
+
+        assertThat(shard.order(order).released().triggeredAtMicros()).isEqualTo(triggeredAt);
+    }
+
+    @Test
+    void thoseThatTriggerTogetherGoOldestFirst() {
+        List<Long> orders = new ArrayList<>();
+        for (int i = 0; i < 600; i++) {
+            orders.add(shard.submit(stop(Side.SELL, Outcome.YES, 4_500 + i % 3 * 100, 9_000)));
+        }
+        shard.cancel(orders.remove(7));
+        List<Long> triggered = new ArrayList<>();
+        shard.onChange = order -> {
+            if (order.released() != null && order.children().isEmpty()) {
+                triggered.add(order.number());
+            }
+        };
+
+        fall();
+        shard.waitMillis(100);
+
+        assertThat(triggered).isEqualTo(orders);
+    }
+
+    @Test
+    void aWaitingOneIsNotLookedAtWhenTheBooksChangeShortOfIt() {
+        shard.submit(stop());
+        shard.waitMillis(1_000);
+        int wanted = shard.entriesWanted;
+        int alarms = shard.time.alarmsSet;
+
+        for (int i = 0; i < 200; i++) {
+            bid(shard.a, 5_100, i % 2 == 0 ? 100 : 0);
+            shard.waitMillis(2);
+        }
+
+        assertThat(shard.entriesWanted).isEqualTo(wanted);
+        assertThat(shard.time.alarmsSet - alarms).isLessThan(10);
+    }
+
+    @Test
+    void itsDistanceIsCheckedAtItsTriggerAndNotBefore() {
+        shard.change(new DeskChange.SetLimits("", new Limits(0, 0, 500, 0, 2_000, 500)));
+        long near = shard.submit(stop());
+        long far = shard.submit(stop(Side.SELL, Outcome.YES, 4_500, 3_800));
+
+        fall();
+
+        assertThat(shard.order(near).children()).isNotEmpty();
+        assertThat(shard.order(far).stop()).isEqualTo(Stop.DISTANCE_LIMIT);
+        assertThat(shard.order(far).children()).isEmpty();
+    }
+
+    @Test
+    void aWaitingOneEndsWithItsContract() {
+        long order = shard.submit(stop());
+
+        List.of("A", "B").forEach(venue -> shard.market.feed(venue).reset(0, Book.State.CLOSED));
+        shard.waitMillis(10);
+
+        assertThat(shard.order(order).stop()).isEqualTo(Stop.CONTRACT_CLOSED);
+    }
+
+    @Test
+    void aClosingOneReservesNothingAndGoesBeforeACloseThatRests() {
+        shard.change(new DeskChange.Adjust(
+                List.of(new Adjustment("a", "T", "C", "A", Sizes.of(100), 5_000, 0, "", "ops", 0))));
+        long profit = shard.submit(closing(TestOrders.terms(Side.SELL, 100, 7_000, TimeInForce.GTC)));
+        shard.a.reports(ChildState.WORKING, 0);
+        long order = shard.submit(closing(stop()));
+        assertWaits(order);
+
+        fall();
+        assertThat(shard.a.cancels).hasSize(1);
+        shard.a.reports(ChildState.CANCELLED, 0);
+        shard.waitMillis(10);
+
+        assertThat(shard.order(order).reserved()).isEqualTo(100_00);
+        assertThat(shard.order(profit).reserved()).isZero();
+    }
+
+    private void assertWaits(long order) {
+        shard.waitMillis(500);
+        assertThat(shard.order(order).awaitsTrigger()).isTrue();
+        assertThat(shard.order(order).children()).isEmpty();
+    }
+
+    private void fall() {
+        bid(shard.a, 5_000, 0);
+        bid(shard.b, 4_900, 0);
+        shard.waitMillis(2);
+    }
+
+    private static void bid(ScriptedVenue venue, int price, long size) {
+        venue.shows(true, price, size);
+        venue.feedCatchesUp();
+    }
+
+    private static Terms closing(Terms terms) {
+        return terms.with(terms.options().withReduceOnly(true));
+    }
+
+    private static Terms stop() {
+        return stop(Side.SELL, Outcome.YES, 4_500, 4_000);
+    }
+
+    private static Terms stop(Side side, Outcome outcome, int stopPrice, int limit) {
+        return new Terms(
+                side,
+                outcome,
+                100_00,
+                limit,
+                TimeInForce.GTC,
+                0,
+                OrderOptions.NONE.with(ExtraTerms.NONE.withStopPrice(stopPrice)));
+    }
+}
