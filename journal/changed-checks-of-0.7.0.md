@@ -71,3 +71,10 @@ Another model-run reader, who wrote none of them, read these.
 | `otherChildrenWaitForReservedCancelsAndThenLeave`, which is new | Its wait for the other children went from 20 s to 60 s after it failed. Its check of late cancels is untouched, but the 20 s had found [a real delay](bugs/query-takes-a-cancels-message.md), which is now among the known issues. |
 | The console's `HeldChangeTest` | Stricter. One refusal became four, and each must leave exactly one saved order. |
 | The console's `ShardDownTest` | Rightly replaced. "Nothing was killed" could be false, and the advice to pull is still required. |
+
+A third, who wrote neither, read the two that `e1c59e2e` changed.
+
+| Check | Verdict |
+|---|---|
+| `ApiDescription` repeats a call after an unexpected 504 | Weaker, and tightened in part. Any call could have answered 504 three times on a healthy cluster, in each test that uses it. Only `settleChild` is now repeated, and every other call is as strict as before. Demanding an election for that repeat was tried, and [failed on its first run](bugs/election-outlasts-a-settlement.md). So a settlement that always needed a repeat would still pass. Nobody else has checked this mend. |
+| `OrderCostsTest`: the rush's budgets | Weaker, and left so. Four rose by 6.5% to 10%. Children may now be 17% above the cheaper of the two worlds that were seen, and 5.5% above the dearer, so a real rise of 10% can hide behind a lucky draw. The old budgets failed a change that added no work to an order, so they were wrong too. `desk-peak` has the opposite fault: its budget for children is under 3% above one world's count. The mean of several worlds would mend both. It has not been built or timed. |

@@ -6,4 +6,6 @@
 
 **Cause.** The routers' logs show that the leader missed its heartbeats and lost an election while the call waited. The router's answer was right: it said to repeat the call.
 
-**Fix.** The test repeats a call that gets an unexpected 504, up to three times, and still demands the same answer. CI starts its real clusters only once the compilers have finished, and runs fewer at once. Nobody else has checked the changed test.
+**Fix.** The test repeats a settlement that gets an unexpected 504, up to three times, and still demands the same answer. CI starts its real clusters only once the compilers have finished, and runs fewer at once.
+
+**It needs no election.** At a load average of 88, the same call got 504 while both shards kept their terms. The child was settled 4.8 s after the venue's session was lost, and the repeat got 200. A settlement waits 2.5 to 3 s for a venue that has just gone, and a front waits 4 s, so a stall of about a second is enough. What took the other 2 s in that run was not traced.

@@ -62,8 +62,10 @@ final class ApiDescription {
         }
         String sent = body.replace('\'', '"');
         HttpResponse<String> answer = send(operation.method(), path, key, sent);
-        // On a slow machine an election can outlast a call, and the answer then says to repeat it.
-        for (int repeats = 0; repeats < 3 && answer.statusCode() == 504 && status != 504; repeats++) {
+        // A settlement waits for its venue for up to 3 of a call's 4 s, so on a slow machine it may have to be
+        // repeated.
+        int repeatsMax = id.equals("settleChild") && status != 504 ? 3 : 0;
+        for (int repeats = 0; repeats < repeatsMax && answer.statusCode() == 504; repeats++) {
             answer = send(operation.method(), path, key, sent);
         }
         assertThat(answer.statusCode()).as("%s: %s", id, answer.body()).isEqualTo(status);
