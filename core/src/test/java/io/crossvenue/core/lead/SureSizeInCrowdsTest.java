@@ -5,9 +5,11 @@ import static io.crossvenue.core.lead.TestOrders.terms;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.core.RoutingEvent;
+import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
+import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.PassedOver;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Stop;
@@ -22,6 +24,8 @@ import org.junit.jupiter.api.Test;
 class SureSizeInCrowdsTest {
     /** What a leader assumes until it has timed a venue. */
     private static final int TRIP_MILLIS = 50;
+
+    private static final Terms HALF_A_CONTRACT = new Terms(Side.BUY, Outcome.YES, 50, 5_200, TimeInForce.IOC, 0);
 
     private final TestShard shard = new TestShard(Finality.ORDERED);
 
@@ -132,6 +136,26 @@ class SureSizeInCrowdsTest {
     }
 
     @Test
+    void olderOrdersThatCannotUseARefillDoNotKeepItFromAYoungerOne() {
+        fractionsAwaitARefill();
+        long whole = shard.submit(buy(5_200));
+
+        shard.b.asks(5_100, 500);
+        shard.waitMillis(3);
+
+        assertThat(venuesOf(whole)).containsExactly("B");
+    }
+
+    @Test
+    void aNewOrderTakesARefillThatItsCrowdCannotUse() {
+        fractionsAwaitARefill();
+
+        shard.b.asks(5_100, 500);
+
+        assertThat(venuesOf(shard.submit(buy(5_200)))).containsExactly("B");
+    }
+
+    @Test
     void aCrowdOnOneVenueSaysNothingOfAnother() {
         crowdAwaitsARefill(on("A", buy(5_200)));
         shard.b.asks(5_100, 100);
@@ -154,6 +178,14 @@ class SureSizeInCrowdsTest {
     private void allSizeIsClaimed() {
         shard.a.asks(5_000, 100);
         shard.submit(buy(5_200));
+    }
+
+    /** Only A trades fractions. */
+    private void fractionsAwaitARefill() {
+        shard.change(
+                new DeskChange.PutVenues(List.of(shard.ledger.desk().venue("A").withSizeStep(1))));
+        crowdAwaitsARefill(HALF_A_CONTRACT);
+        submit(20, HALF_A_CONTRACT);
     }
 
     private List<Long> crowdAwaitsARefill(Terms terms) {

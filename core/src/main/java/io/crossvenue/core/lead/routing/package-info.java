@@ -111,9 +111,8 @@
  * doubts size only while a feed has just broken, and waits for size that others hold only while a venue is not ready.
  * Its wait for a refill is ended by free size or by its alarm, and is skipped if it would last a millisecond or less.
  *
- * <p>Such an order needs no plan if every venue is ready, and another that may use them all, with as bold a limit, awaits
- * a refill and has left no free size. It is still planned if its turn for some size has come, if it waits for anything
- * else, or if it would otherwise end on arrival. A quote is always planned.
+ * <p>Such an order needs no plan if every venue is ready, and none has free size within its limit, net of the usual fee. It is
+ * still planned if it waits for anything but a refill. A quote is always planned.
  *
  * <h2>Paying for speed</h2>
  *
