@@ -34,6 +34,9 @@ class Options(TypedDict, total=False):
     pay_for_speed: Price
     venues: list[str]
     work_for_ms: int
+    display_size: Size
+    slice_ms: int
+    stop_price: Price
     expire_at: datetime
 
 
@@ -112,6 +115,10 @@ class Client:
         enter_within = arguments.seconds("enter_within", enter_within)
         if options.get("pay_for_speed") is not None:
             options["pay_for_speed"] = arguments.price("pay_for_speed", options["pay_for_speed"])
+        if options.get("stop_price") is not None:
+            options["stop_price"] = arguments.price("stop_price", options["stop_price"])
+        if options.get("display_size") is not None:
+            options["display_size"] = arguments.number("display_size", options["display_size"])
         name = UnsentId(self.new_id()) if client_order_id is None else client_order_id
         decided = self._routers.decide()
         body = {

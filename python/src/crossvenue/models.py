@@ -68,6 +68,16 @@ class Order:
         """The client itself gives the status `unknown`, to an open order that the routers have lost or removed."""
         return self.status in ("filled", "cancelled", "expired", "unknown")
 
+    @property
+    def released(self) -> Decimal:
+        """How much of its size may trade so far. That is all of it, unless it is sliced or a stop that waits."""
+        return Decimal(self.raw.get("released", self.size))
+
+    @property
+    def triggered_at(self) -> datetime | None:
+        """When its stop triggered."""
+        return datetime.fromisoformat(self.raw["triggeredAt"]) if "triggeredAt" in self.raw else None
+
     @classmethod
     def read(cls, raw: Json) -> Self:
         return cls(

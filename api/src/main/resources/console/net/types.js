@@ -1,7 +1,7 @@
 // The parts of /v1/openapi.json that the console reads. Dollars and times are strings.
 
 /**
- * @typedef {{workForMs?: number, payForSpeed?: string, postOnly?: boolean, reduceOnly?: boolean, venues?: string[], account?: string}} Options
+ * @typedef {{workForMs?: number, payForSpeed?: string, postOnly?: boolean, reduceOnly?: boolean, stopPrice?: string, sliceMs?: number, displaySize?: number, venues?: string[], account?: string}} Options
  * @typedef {BasicTerms & Options} Terms
  *
  * @typedef {object} BasicTerms
@@ -21,6 +21,8 @@
  * @property {"working" | "paused" | "cancelling" | "filled" | "cancelled" | "expired"} status
  * @property {string} [reason]
  * @property {{size: number, limit: string}} [amending]
+ * @property {number} [released]
+ * @property {string} [triggeredAt]
  * @property {number} filled
  * @property {string} fees
  * @property {string | null} averageNetPrice

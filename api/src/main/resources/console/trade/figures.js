@@ -6,6 +6,7 @@ const SIZE = /^(\d{1,15}|[1-9]\d{0,2}(,\d{3}){1,4})(\.\d{1,2})?$/;
 const LIMIT = /^0?\.\d{1,4}$/;
 const DURATION = /^(\d{1,6}(?:\.\d{1,3})?) ?(ms|s|min|m|h|d)$/;
 const WORK_FOR_MS_MAX = 600_000;
+const SLICE_MS_MIN = 1000;
 /** @type {Record<string, RegExp>} by side */
 const ANY_PRICE = { buy: /^1(\.0{1,4})?$/, sell: /^0(\.0{1,4})?$/ };
 
@@ -15,6 +16,9 @@ export const LIMIT_RULE = "Limit is in dollars, with up to four decimals: 0.53. 
 export const LIFE_RULE = "Expires after is a time with its unit: 90 s, 2.5 min, 8 h or 3 d.";
 export const WORK_RULE = "Work for is a time with its unit, up to 10 min: 250 ms or 2 s. For one round, type 0.";
 
+const STOP_RULE = "Stop price is in dollars, between 0 and 1, with up to four decimals: 0.45.";
+const DISPLAY_RULE = "Display size is a number of contracts: 500.";
+const SLICE_RULE = "Slice every is a time with its unit, of 1 s or more: 30 s or 5 min.";
 const SPEED_RULE = "Pay for speed is in dollars a contract, from 0 to 1, with up to four decimals: 0.01.";
 
 /** What is wrong with a price for speed; else "". @param {string} text */
@@ -37,6 +41,25 @@ export function parseDuration(text) {
 export function timeMistake(timeInForce, life, workFor) {
   if (timeInForce === "gtd") return parseDuration(life) > 0 ? "" : LIFE_RULE;
   return timeInForce !== "ioc" || !workFor.trim() || parseDuration(workFor) <= WORK_FOR_MS_MAX ? "" : WORK_RULE;
+}
+
+/**
+ * The terms of a stop, an iceberg or slices, as typed. Those that this time in force does not allow are hidden, and left out.
+ * @param {(field: string) => string} typed
+ * @returns {{options: import("../net/types.js").Options, lack: {field: string, rule: string} | null}}
+ */
+export function workingTerms(typed) {
+  const timeInForce = typed("timeInForce");
+  const [stop, display] = ["stopPrice", "displaySize"].map((field) => (timeInForce === "ioc" ? "" : typed(field).trim()));
+  const slice = timeInForce === "gtd" ? typed("sliceEvery").trim() : "";
+  const stopPrice = LIMIT.test(stop) && micros(stop) ? stop.replace(/^\./, "0.") : "";
+  const [displaySize, sliceMs] = [parseSize(display), parseDuration(slice) >= SLICE_MS_MIN ? parseDuration(slice) : 0];
+  const lack =
+    (stop && !stopPrice && { field: "stopPrice", rule: STOP_RULE }) ||
+    (display && !displaySize && { field: "displaySize", rule: DISPLAY_RULE }) ||
+    (slice && !sliceMs && { field: "sliceEvery", rule: SLICE_RULE }) ||
+    null;
+  return { options: { ...(stopPrice && { stopPrice }), ...(displaySize && { displaySize }), ...(sliceMs && { sliceMs }) }, lack };
 }
 
 /** Whether a figure's field holds more than a figure with a stray letter at its end. @param {string} text */

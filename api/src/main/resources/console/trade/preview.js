@@ -3,12 +3,13 @@
 import { reopenWait } from "../banners.js";
 import { attempt, get, path } from "../net/api.js";
 import { Poll } from "../net/poll.js";
+import { routers } from "../net/routers.js";
 import { byId, fill, tag } from "../ui/dom.js";
-import { count, exactDuration, money, price } from "../ui/format.js";
+import { count, counted, epochMillis, exactDuration, money, price } from "../ui/format.js";
 import { redraw } from "../ui/redraw.js";
 import { figures, table } from "../ui/table.js";
 import { splitBar, venueLabel } from "../ui/venues.js";
-import { passedOverSentence, savingSentence, shortfallSentence } from "./words.js";
+import { passedOverSentence, savingSentence, shortfallSentence, stopSentence } from "./words.js";
 
 /** @typedef {import("../net/types.js").Quote} Quote */
 /** @typedef {import("../net/types.js").Terms} Terms */
@@ -81,12 +82,18 @@ async function mostTraded({ contract, side, outcome, size, reduceOnly, venues })
 /** @param {Quote} quote @param {Terms} terms @param {(size: number) => string} fateOf @param {{size: number, note: string}} most */
 function describe(quote, terms, fateOf, most) {
   if (reopenWait()) return [tag("p.problem", reopenWait())];
+  if (terms.stopPrice) return [tag("p.empty", `${stopSentence(terms)} If that is already so, it triggers at once. ${most.note}`)];
+  if (terms.sliceMs) {
+    const slices = Math.max(1, Math.ceil((epochMillis(terms.expireAt ?? "") - routers.now()) / terms.sliceMs));
+    return [tag("p.empty", `It would be released in ${counted(slices, "equal slice")}, the first at once. ${most.note}`)];
+  }
   if (terms.postOnly) {
     const at = quote.restsAt ? `, at ${price(quote.restsAt)}` : "";
     return [tag("p.empty", `A post-only order takes nothing. It would ${fateOf(most.size)}${at}. ${most.note}`)];
   }
   const left = Math.round(100 * (most.size - quote.filled)) / 100;
-  const fate = fateOf(left);
+  const shown = Math.min(left, terms.displaySize ?? left);
+  const fate = fateOf(shown) + (shown < left ? `, ${count(shown)} at a time` : "");
   const passedOver = tag("p.faint", passedOverSentence(quote));
   if (quote.filled === 0)
     return [tag("p.empty", `${shortfallSentence(quote)} The order would ${fate}. ${most.note}`), passedOver];

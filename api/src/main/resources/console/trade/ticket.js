@@ -3,7 +3,7 @@ import { routers } from "../net/routers.js";
 import { byId, element, fill, formById, say, tag } from "../ui/dom.js";
 import { capitalised, exactDuration } from "../ui/format.js";
 import { venueLabel, venueNames } from "../ui/venues.js";
-import { LIMIT_RULE, parseDuration, parseLimit, parseSize, SIZE_RULE, speedMistake, timeMistake } from "./figures.js";
+import { LIMIT_RULE, parseDuration, parseLimit, parseSize, SIZE_RULE, speedMistake, timeMistake, workingTerms } from "./figures.js";
 import { optionsText, termsText } from "./words.js";
 
 /** @type {import("../net/types.js").Contract} */
@@ -135,6 +135,7 @@ export class Ticket extends EventTarget {
     if (!this.limit() && this.hasFraction()) return { field: "size", rule: "The size has decimals, and there is no limit. Type both." };
     if (!this.limit()) return { field: "limit", rule: LIMIT_RULE };
     if (this.#speedMistake()) return { field: "payForSpeed", rule: this.#speedMistake() };
+    if (this.#working().lack) return this.#working().lack;
     const rule = this.#timeMistake();
     return rule ? { field: this.value("timeInForce") === "gtd" ? "life" : "workFor", rule } : null;
   }
@@ -142,7 +143,12 @@ export class Ticket extends EventTarget {
   /** What is wrong with what has been typed, leaving alone a limit that is only unfinished. */
   mistake() {
     if (this.value("size") && !parseSize(this.value("size"))) return SIZE_RULE;
-    return /^0?\.?0{0,3}$/.test(this.value("limit")) || this.limit() ? this.#timeMistake() || this.#speedMistake() : LIMIT_RULE;
+    const options = this.#timeMistake() || this.#speedMistake() || (this.#working().lack?.rule ?? "");
+    return /^0?\.?0{0,3}$/.test(this.value("limit")) || this.limit() ? options : LIMIT_RULE;
+  }
+
+  #working() {
+    return workingTerms((name) => this.value(name));
   }
 
   #speedMistake() {
@@ -165,6 +171,7 @@ export class Ticket extends EventTarget {
       ...(payForSpeed && { payForSpeed }),
       ...(!immediate && this.#field("postOnly").checked && { postOnly: true }),
       ...(this.#field("reduceOnly").checked && { reduceOnly: true }),
+      ...this.#working().options,
       ...(venues.length > 0 && { venues }),
       ...(account && { account }),
     };
@@ -182,7 +189,11 @@ export class Ticket extends EventTarget {
   #changed() {
     this.edits++;
     // A cautious limit for one market or side could sweep the book of another.
-    if (this.#limitFor !== this.#marketAndSide()) this.#field("limit").value = "";
+    if (this.#limitFor !== this.#marketAndSide()) {
+      this.#field("limit").value = "";
+      // On the other side, a stop has already been reached. Without one, the order would trade at once too.
+      if (this.value("stopPrice").trim()) this.#field("stopPrice").value = "?";
+    }
     this.#limitFor = this.#marketAndSide();
     const market = `${this.contract.name} ${this.value("outcome")}`;
     if (market !== this.#market) {
@@ -194,7 +205,8 @@ export class Ticket extends EventTarget {
     const timeInForce = this.value("timeInForce");
     byId("ticket-life").hidden = timeInForce !== "gtd";
     byId("ticket-work").hidden = timeInForce !== "ioc";
-    byId("ticket-post").hidden = timeInForce === "ioc";
+    for (const id of ["ticket-post", "ticket-stop", "ticket-display"]) byId(id).hidden = timeInForce === "ioc";
+    byId("ticket-slice").hidden = timeInForce !== "gtd";
     say(byId("ticket-options-set"), optionsText(this.#options()));
     this.#drawButton();
     this.dispatchEvent(new Event("change"));

@@ -90,11 +90,23 @@ export const isOpen = ({ status }) => status === "working" || status === "paused
 export const isChangeable = ({ status }) => status === "working" || status === "paused";
 
 /** @param {Summary} order */
-export function statusLabel({ status, amending, corrections }) {
-  const label = amending && isChangeable({ status }) ? AMENDING[status] : capitalised(status);
+export function statusLabel(order) {
+  const { status, amending, corrections } = order;
+  const label = amending && isChangeable({ status }) ? AMENDING[status] : releaseLabel(order) || capitalised(status);
   const [tone, text] = corrections.length > 0 ? ["warn", `${label}, corrected`] : [TONES[status], label];
-  return tag(text.includes(",") ? "span.long-status" : "span", state(tone, text));
+  return tag(text.includes(" ") ? "span.long-status" : "span", state(tone, text));
 }
+
+/** What a working order's stop waits for, or how much of it is released while that is not all; else "". @param {Summary} order */
+function releaseLabel({ status, side, size, released = size, stopPrice, triggeredAt }) {
+  if (status !== "working") return "";
+  if (stopPrice && !triggeredAt) return `Stop: ${side === "buy" ? "offer ≥" : "bid ≤"} ${stopPrice}`;
+  return released < size ? `${count(released)} released` : "";
+}
+
+/** @param {{side: string, stopPrice?: string}} stop */
+export const stopSentence = ({ side, stopPrice }) =>
+  `Nothing trades until other firms' best ${side === "buy" ? `offer is ${stopPrice} or more` : `bid is ${stopPrice} or less`}.`;
 
 /** @param {Summary} order */
 export const sideLabel = ({ side, outcome }) => tag(`span.${side}`, `${capitalised(side)} ${outcome.toUpperCase()}`);
@@ -128,10 +140,13 @@ export function termsText({ side, size, outcome, contract, limit, timeInForce })
 export const isAnyPrice = (limit) => Number(limit) === 0 || Number(limit) === 1;
 
 /** "" if it has none. @param {import("../net/types.js").Options} options */
-export function optionsText({ workForMs, payForSpeed, postOnly, reduceOnly, venues, account }) {
+export function optionsText({ workForMs, payForSpeed, postOnly, reduceOnly, stopPrice, sliceMs, displaySize, venues, account }) {
   return [
     workForMs !== undefined && (workForMs ? `works for ${exactDuration(workForMs)}` : "one round"),
     payForSpeed && `pays up to ${payForSpeed} for speed`,
+    stopPrice && `stop at ${stopPrice}`,
+    sliceMs && `a slice every ${exactDuration(sliceMs)}`,
+    displaySize && `showing ${count(displaySize)}`,
     postOnly && "post only",
     reduceOnly && "reduce only",
     venues && `only ${venues.join(", ")}`,
@@ -145,7 +160,8 @@ export function optionsText({ workForMs, payForSpeed, postOnly, reduceOnly, venu
 export function standing(order) {
   const { amending } = order;
   const change = amending && `Changing to ${count(amending.size)} at ${amending.limit} once its open children allow.`;
-  return [cause(order), isChangeable(order) && change].filter(Boolean).join(" ");
+  const waits = isChangeable(order) && order.stopPrice && !order.triggeredAt && stopSentence(order);
+  return [cause(order), waits, isChangeable(order) && change].filter(Boolean).join(" ");
 }
 
 /** Whether it sends no more children, for good. @param {Summary} order */

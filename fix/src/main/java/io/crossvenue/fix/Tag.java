@@ -46,10 +46,12 @@ public final class Tag {
     public static final int RAW_DATA = 96;
     public static final int POSS_RESEND = 97;
     public static final int ENCRYPT_METHOD = 98;
+    public static final int STOP_PX = 99;
     public static final int EX_DESTINATION = 100;
     public static final int CXL_REJ_REASON = 102;
     public static final int ORD_REJ_REASON = 103;
     public static final int HEART_BT_INT = 108;
+    public static final int MAX_FLOOR = 111;
     public static final int TEST_REQ_ID = 112;
     public static final int ON_BEHALF_OF_COMP_ID = 115;
     public static final int ON_BEHALF_OF_SUB_ID = 116;
@@ -104,6 +106,7 @@ public final class Tag {
     public static final int MESSAGE_ENCODING = 347;
     public static final int NEXT_EXPECTED_MSG_SEQ_NUM = 789;
     public static final int ORD_STATUS_REQ_ID = 790;
+    public static final int TARGET_STRATEGY_PARAMETERS = 848;
     public static final int LAST_LIQUIDITY_IND = 851;
     public static final int TOT_NUM_REPORTS = 911;
     public static final int LAST_RPT_REQUESTED = 912;
@@ -151,6 +154,9 @@ public final class Tag {
 
     /** User-defined, from traders: how much more a contract an order may pay to save time. */
     public static final int PAY_FOR_SPEED = 20110;
+
+    /** User-defined, from traders: the milliseconds between an order's slices. */
+    public static final int SLICE_MS = 20120;
 
     private Tag() {}
 }

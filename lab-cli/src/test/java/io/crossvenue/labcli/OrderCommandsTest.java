@@ -27,6 +27,23 @@ class OrderCommandsTest {
     }
 
     @Test
+    void aStopWaitsForTheMarketAndThenShowsOnlyItsDisplay() throws Exception {
+        CLUSTER.setBook("alder", "C2", "0.50 100", "0.70 100");
+        terminal.await("book C2", "alder 0.50");
+        String order = terminal.json("sell C2 100 0.60 --as T4 --tif gtc --stop-price 0.45 --display-size 10")
+                .path("orderId")
+                .asText();
+        assertThat(terminal.ok("explain --as T4 " + order)).contains("stop at 0.45, showing 10", "released 0");
+
+        CLUSTER.setBook("alder", "C2", "0.44 100", "0.70 100");
+
+        terminal.await("explain --as T4 " + order, "rest 10 at");
+        assertThat(terminal.ok("explain --as T4 " + order))
+                .contains("released 100, triggered at", "its stop triggered, with other firms' best bid at 0.44");
+        assertThat(terminal.refused("buy C2 10 0.40 --as T4 --stop-price 0.80")).contains("only for gtd and gtc");
+    }
+
+    @Test
     void anOperatorExplainsAndCancelsAnyTradersOrderByAChildsId() throws Exception {
         String child = terminal.json("buy C1 10 0.40 --as T2 --tif gtc")
                         .path("orderId")

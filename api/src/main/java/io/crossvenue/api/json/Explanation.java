@@ -4,9 +4,13 @@ import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Correction;
+import io.crossvenue.core.order.ExtraTerms;
 import io.crossvenue.core.order.Fill;
 import io.crossvenue.core.order.Intent;
 import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.Released;
+import io.crossvenue.core.order.Side;
+import io.crossvenue.core.order.SliceSchedule;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
@@ -21,6 +25,7 @@ public final class Explanation {
     /** Steps at the same time are told in this order. */
     private enum Event {
         ACCEPTED,
+        RELEASED,
         NOTE,
         ACKNOWLEDGED,
         FILL,
@@ -62,7 +67,8 @@ public final class Explanation {
                                 Sizes.text(asked.size()),
                                 Words.of(asked.outcome()),
                                 Dollars.priceText(asked.limit()),
-                                Words.of(asked.timeInForce()))));
+                                Words.of(asked.timeInForce()) + working(asked))));
+        addRelease(steps, order);
         order.notes()
                 .forEach(note -> steps.add(new Step(note.atMicros(), Event.NOTE, "", note.by() + ": " + note.text())));
         order.children().forEach(child -> addChild(steps, child));
@@ -98,6 +104,31 @@ public final class Explanation {
         }
         steps.sort(Comparator.comparingLong(Step::atMicros).thenComparing(Step::event));
         return steps;
+    }
+
+    private static String working(Terms asked) {
+        ExtraTerms extra = asked.options().extra();
+        return (extra.stopPrice() == 0 ? "" : ", stop at " + Dollars.priceText(extra.stopPrice()))
+                + (extra.sliceMillis() == 0 ? "" : ", in slices of at most " + extra.sliceMillis() + " ms")
+                + (extra.displaySize() == 0 ? "" : ", showing " + Sizes.text(extra.displaySize()));
+    }
+
+    /** An order keeps only its trigger and its latest slice. */
+    private static void addRelease(List<Step> steps, Order order) {
+        Released released = order.released();
+        if (released != null && released.triggeredAtMicros() != 0) {
+            String text = "its stop triggered, with other firms' best %s at %s"
+                    .formatted(
+                            order.terms().side() == Side.BUY ? "offer" : "bid",
+                            Dollars.priceText(released.triggerPrice()));
+            steps.add(new Step(released.triggeredAtMicros(), Event.RELEASED, "", text));
+        }
+        if (released != null && order.terms().options().extra().sliceMillis() != 0) {
+            SliceSchedule slices = SliceSchedule.of(order);
+            String text = "slice %d of %d, for %s in all"
+                    .formatted(slices.sliceAt(released.atMicros()) + 1, slices.count(), Sizes.text(released.size()));
+            steps.add(new Step(released.atMicros(), Event.RELEASED, "", text));
+        }
     }
 
     private static void addChild(List<Step> steps, Child child) {

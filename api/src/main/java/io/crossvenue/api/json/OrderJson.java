@@ -3,12 +3,14 @@ package io.crossvenue.api.json;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Correction;
+import io.crossvenue.core.order.ExtraTerms;
 import io.crossvenue.core.order.Fill;
 import io.crossvenue.core.order.LiquidityFlag;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.core.order.Outcome;
+import io.crossvenue.core.order.Released;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.Stop;
@@ -46,6 +48,9 @@ public final class OrderJson {
             "venues",
             "postOnly",
             "reduceOnly",
+            "displaySize",
+            "sliceMs",
+            "stopPrice",
             "account",
             "lease");
 
@@ -96,6 +101,16 @@ public final class OrderJson {
         if (body.has("lease")) {
             options = options.withLease(body.text("lease"));
         }
+        if (body.has("displaySize")) {
+            options = options.with(options.extra().withDisplaySize(body.size("displaySize")));
+        }
+        if (body.has("sliceMs")) {
+            long millis = body.whole("sliceMs", ExtraTerms.SLICE_MILLIS_MIN, ExtraTerms.SLICE_MILLIS_MAX);
+            options = options.with(options.extra().withSliceMillis(millis));
+        }
+        if (body.has("stopPrice")) {
+            options = options.with(options.extra().withStopPrice(body.price("stopPrice")));
+        }
         if (body.has("venues")) {
             options = options.withVenues(body.texts("venues"));
         }
@@ -130,6 +145,11 @@ public final class OrderJson {
                     "amending",
                     amending,
                     (next, terms) -> next.size("size", terms.size()).price("limit", terms.limit()));
+        }
+        if (order.terms().options().extra().worked()) {
+            Released released = order.released();
+            out.size("released", order.releasedSize())
+                    .time("triggeredAt", released == null ? 0 : released.triggeredAtMicros());
         }
         result(out, order.filled(), order.feesMicros(), order.averageNetMicros());
         out.object("traded", order.traded(), OrderJson::traded)
@@ -177,6 +197,16 @@ public final class OrderJson {
         }
         if (options.postOnly()) {
             out.flag("postOnly", true);
+        }
+        ExtraTerms extra = options.extra();
+        if (extra.displaySize() != 0) {
+            out.size("displaySize", extra.displaySize());
+        }
+        if (extra.sliceMillis() != 0) {
+            out.number("sliceMs", extra.sliceMillis());
+        }
+        if (extra.stopPrice() != 0) {
+            out.price("stopPrice", extra.stopPrice());
         }
         out.textIfAny("account", options.account()).textIfAny("lease", options.lease());
     }

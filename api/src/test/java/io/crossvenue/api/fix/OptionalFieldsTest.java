@@ -3,6 +3,7 @@ package io.crossvenue.api.fix;
 import static io.crossvenue.api.fix.Bench.BUY_100;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossvenue.core.order.ExtraTerms;
 import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.virtual.World;
 import java.util.List;
@@ -63,6 +64,20 @@ class OptionalFieldsTest {
         alice.send("G", "11=d|41=a|1=fund|18=6|" + BUY_100.replace("38=100", "38=50"));
 
         assertThat(alice.heard(35, 11, 1)).containsExactly("35=9 11=b 1=fund", "35=9 11=c 1=fund", "35=8 11=d 1=fund");
+    }
+
+    @Test
+    void aStopThatIsSlicedAndShowsAPartReturnsItsTermsOnEveryReport() {
+        String stop = BUY_100.replace("40=2", "40=4|99=0.54").replace("59=1", "59=6|126=20300101-01:00:00");
+        alice.send("D", "11=a|111=10|20120=60000|" + stop);
+        alice.send("G", "11=b|41=a|" + stop.replace("38=100", "38=90"));
+        assertThat(cluster.named("a").terms().options().extra()).isEqualTo(new ExtraTerms(0, 10_00, 60_000, 5_400));
+        assertThat(alice.heard(40, 99, 111, 848)).hasSize(2).containsOnly("40=4 99=0.54 111=10 848=SliceMs 60000");
+
+        alice.send("G", "11=c|41=b|" + stop.replace("99=0.54", "99=0.53"));
+        alice.send("G", "11=d|41=b|" + stop.replace("40=4|99=0.54", "40=2"));
+        alice.send("G", "11=e|41=b|111=20|" + stop);
+        assertThat(alice.heard(35, 11)).containsExactly("35=9 11=c", "35=9 11=d", "35=9 11=e");
     }
 
     @Test

@@ -120,6 +120,12 @@ class OrderEntryTest {
         "59=1, 59=6, ExpireTime(126) is required",
         "59=1, 59=6|126=20291231-00:00:00, in the past",
         "59=1, 59=1|762=MAYBE, SecuritySubType(762) must be YES or NO",
+        "40=2, 40=4, StopPx(99) is required",
+        "40=2, 40=2|99=0.5, StopPx(99) is required",
+        "40=2, 40=4|99=1, stopPrice must be above 0 and below 1",
+        "59=1, 59=3|111=5, displaySize is only for gtd and gtc",
+        "59=1, 59=1|20120=5000, sliceMs is only for gtd",
+        "59=1, 59=1|20120=999, sliceMs must be from 1000",
         "59=1, 59=1|110=50, MinQty(110) is not supported",
         "55=RAIN, 55=HAIL, unknown contract 'HAIL'",
         "11=a, 11=aaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaa, ClOrdID must have 1 to 64"

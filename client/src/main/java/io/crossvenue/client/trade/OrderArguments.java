@@ -45,6 +45,27 @@ final class OrderArguments {
     @Option(names = "--venues", paramLabel = "NAME[,NAME...]", description = "Use only these venues.")
     List<String> venues = List.of();
 
+    @Option(
+            names = "--display-size",
+            paramLabel = "SIZE",
+            description = "For gtc and gtd: rest no more than this at one time.")
+    @Nullable
+    BigDecimal displaySize;
+
+    @Option(
+            names = "--slice-ms",
+            paramLabel = "MS",
+            description = "For gtd: release the size in equal slices, this far apart, until it expires. At least 1000.")
+    @Nullable
+    Long sliceMillis;
+
+    @Option(
+            names = "--stop-price",
+            paramLabel = "PRICE",
+            description = "For gtc and gtd: wait until other firms' best price, before fees, has reached this.")
+    @Nullable
+    String stopPrice;
+
     @Option(names = "--post-only", description = "For gtc and gtd: only rest, and never take.")
     boolean postOnly;
 
@@ -65,6 +86,9 @@ final class OrderArguments {
                 .put("limit", limit)
                 .put("workForMs", workForMillis)
                 .put("payForSpeed", payForSpeed)
+                .put("displaySize", displaySize)
+                .put("sliceMs", sliceMillis)
+                .put("stopPrice", stopPrice)
                 .put("postOnly", postOnly)
                 .put("reduceOnly", reduceOnly)
                 .put("account", account);

@@ -37,6 +37,9 @@ public final class OrderView {
                 + (order.has("payForSpeed") ? ", pays up to {payForSpeed} for speed" : "")
                 + (order.path("postOnly").asBoolean() ? ", post only" : "")
                 + (order.path("reduceOnly").asBoolean() ? ", reduce only" : "")
+                + (order.has("stopPrice") ? ", stop at {stopPrice}" : "")
+                + (order.has("sliceMs") ? ", in slices of {sliceMs} ms" : "")
+                + (order.has("displaySize") ? ", showing {displaySize}" : "")
                 + (order.has("venues") ? ", only on {venues}" : "")
                 + (order.has("account") ? ", account {account}" : "")
                 + (order.has("lease") ? ", lease {lease}" : "");
@@ -44,7 +47,19 @@ public final class OrderView {
 
     /** A column for each option that any of these orders has. */
     static String optionColumns(JsonNode orders) {
-        return Stream.of("expireAt", "workForMs", "postOnly", "venues", "account", "lease", "reduceOnly", "payForSpeed")
+        return Stream.of(
+                        "expireAt",
+                        "workForMs",
+                        "postOnly",
+                        "venues",
+                        "account",
+                        "lease",
+                        "reduceOnly",
+                        "payForSpeed",
+                        "displaySize",
+                        "sliceMs",
+                        "stopPrice",
+                        "released")
                 .filter(option -> orders.valueStream().anyMatch(order -> order.has(option)))
                 .map(option -> " " + option)
                 .collect(Collectors.joining());
@@ -57,6 +72,8 @@ public final class OrderView {
                                 && order.path("correctionsBefore").asInt() == 0
                         ? ""
                         : afterCorrections(order))
+                + (order.has("released") ? ", released {released}" : "")
+                + (order.has("triggeredAt") ? ", triggered at {triggeredAt}" : "")
                 + (order.has("amending") ? ", amending to {amending/size} at {amending/limit}" : "");
     }
 

@@ -129,6 +129,26 @@ class TrueWordsTest extends ConsoleFixture {
     }
 
     @Test
+    void aStopSaysWhatItWaitsForAndThenHowMuchIsReleased() {
+        offer("alder", "C15", "0.50 10", "0.70 10");
+        openContract(0, CLUSTER.key(3), "C15");
+        browser.click("#ticket [value=gtd]");
+        browser.press(ESCAPE, "s");
+        browser.click("#ticket-options summary");
+        browser.click("#ticket-stop input");
+        browser.press("0.45", TAB, "10", TAB, "30 s");
+        browser.press(ESCAPE, "s100", TAB, "0.60");
+        browser.sees("#preview-body", "Nothing trades until other firms' best bid is 0.45 or less");
+
+        browser.click("#send");
+        browser.sees("#ticket-result", "stop at 0.45; a slice every 30 s; showing 10");
+        browser.sees(ORDER, "Stop: bid ≤ 0.45");
+
+        offer("alder", "C15", "0.44 10", "0.70 10");
+        browser.sees(ORDER, "50 released");
+    }
+
+    @Test
     void aBustOutlastsManyNewPricesAndTheAlertsSayThatTheyAreCut() {
         offer("birch", "C7", "", "0.40 2000");
         withFaults("birch", Map.of("bust", 1), () -> {

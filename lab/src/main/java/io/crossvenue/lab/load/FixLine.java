@@ -1,6 +1,8 @@
 package io.crossvenue.lab.load;
 
+import io.crossvenue.core.order.ExtraTerms;
 import io.crossvenue.api.fix.report.Answers;
+import io.crossvenue.api.fix.report.ExecutionReport;
 import io.crossvenue.api.fix.report.Reporter;
 import io.crossvenue.api.fix.request.Codes;
 import io.crossvenue.api.fix.session.AcceptorSession;
@@ -69,7 +71,7 @@ final class FixLine implements TraderLine, FixConnection.Listener {
             Terms terms = order.terms();
             describe(out, order)
                     .text(Tag.SECURITY_SUB_TYPE, terms.outcome().name())
-                    .character(Tag.ORD_TYPE, Codes.LIMIT)
+                    .character(Tag.ORD_TYPE, Codes.orderType(terms))
                     .text(Tag.PRICE, Dollars.priceText(terms.limit()))
                     .character(Tag.TIME_IN_FORCE, Codes.of(terms.timeInForce()));
             if (terms.expireAtMicros() != 0) {
@@ -85,6 +87,11 @@ final class FixLine implements TraderLine, FixConnection.Listener {
             if (terms.options().workForMillis() != OrderOptions.UNSET) {
                 out.number(Tag.WORK_FOR_MS, terms.options().workForMillis());
             }
+            ExtraTerms extra = terms.options().extra();
+            if (extra.sliceMillis() != 0) {
+                out.number(Tag.SLICE_MS, extra.sliceMillis());
+            }
+            ExecutionReport.writeStopAndDisplay(out, extra);
         });
     }
 

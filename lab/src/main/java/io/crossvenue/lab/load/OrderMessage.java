@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import io.crossvenue.api.json.Words;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.money.Sizes;
+import io.crossvenue.core.order.ExtraTerms;
 import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Status;
@@ -56,6 +57,16 @@ record OrderMessage(@Nullable OrderUpdate order, String cursor, boolean live, St
             }
             if (terms.options().workForMillis() != OrderOptions.UNSET) {
                 json.writeNumberField("workForMs", terms.options().workForMillis());
+            }
+            ExtraTerms extra = terms.options().extra();
+            if (extra.displaySize() != 0) {
+                json.writeNumberField("displaySize", Sizes.decimal(extra.displaySize()));
+            }
+            if (extra.sliceMillis() != 0) {
+                json.writeNumberField("sliceMs", extra.sliceMillis());
+            }
+            if (extra.stopPrice() != 0) {
+                json.writeStringField("stopPrice", Dollars.priceText(extra.stopPrice()));
             }
             json.writeEndObject();
         } catch (IOException e) {

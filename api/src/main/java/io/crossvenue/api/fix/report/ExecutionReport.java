@@ -5,6 +5,7 @@ import io.crossvenue.api.fix.request.Instructions;
 import io.crossvenue.api.fix.session.ReturnAddress;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.money.Sizes;
+import io.crossvenue.core.order.ExtraTerms;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.fix.FixWriter;
@@ -107,7 +108,7 @@ public record ExecutionReport(
                 .text(Tag.SECURITY_SUB_TYPE, terms.outcome().name())
                 .character(Tag.SIDE, Codes.of(terms.side()))
                 .text(Tag.ORDER_QTY, Sizes.text(terms.size()))
-                .character(Tag.ORD_TYPE, Codes.LIMIT)
+                .character(Tag.ORD_TYPE, Codes.orderType(terms))
                 .text(Tag.PRICE, Dollars.priceText(terms.limit()))
                 .character(Tag.TIME_IN_FORCE, Codes.of(terms.timeInForce()));
         if (terms.expireAtMicros() != 0) {
@@ -119,6 +120,21 @@ public record ExecutionReport(
         }
         if (terms.options().postOnly()) {
             out.text(Tag.EXEC_INST, Instructions.POST_ONLY);
+        }
+        ExtraTerms extra = terms.options().extra();
+        writeStopAndDisplay(out, extra);
+        if (extra.sliceMillis() != 0) {
+            // A stock engine rejects a report that has a user-defined tag.
+            out.text(Tag.TARGET_STRATEGY_PARAMETERS, "SliceMs " + extra.sliceMillis());
+        }
+    }
+
+    public static void writeStopAndDisplay(FixWriter out, ExtraTerms extra) {
+        if (extra.stopPrice() != 0) {
+            out.text(Tag.STOP_PX, Dollars.priceText(extra.stopPrice()));
+        }
+        if (extra.displaySize() != 0) {
+            out.text(Tag.MAX_FLOOR, Sizes.text(extra.displaySize()));
         }
     }
 

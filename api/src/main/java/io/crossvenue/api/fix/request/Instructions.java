@@ -3,7 +3,9 @@ package io.crossvenue.api.fix.request;
 import io.crossvenue.api.fix.session.Inbound;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.money.Dollars;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.OrderOptions;
+import io.crossvenue.core.order.Terms;
 import io.crossvenue.fix.Tag;
 import java.math.BigDecimal;
 import java.util.List;
@@ -17,6 +19,9 @@ public record Instructions(
         @Nullable Long workForMillis,
         @Nullable BigDecimal payForSpeed,
         @Nullable Long enterByMicros,
+        @Nullable BigDecimal maxFloor,
+        @Nullable Long sliceMillis,
+        @Nullable BigDecimal stopPrice,
         @Nullable String positionEffect) {
 
     /** ExecInst's "participate, do not initiate". */
@@ -32,6 +37,9 @@ public record Instructions(
                 message.has(Tag.WORK_FOR_MS) ? message.number(Tag.WORK_FOR_MS) : null,
                 message.has(Tag.PAY_FOR_SPEED) ? message.decimal(Tag.PAY_FOR_SPEED) : null,
                 message.has(Tag.VALID_UNTIL_TIME) ? message.micros(Tag.VALID_UNTIL_TIME) : null,
+                message.has(Tag.MAX_FLOOR) ? message.decimal(Tag.MAX_FLOOR) : null,
+                message.has(Tag.SLICE_MS) ? message.number(Tag.SLICE_MS) : null,
+                message.has(Tag.STOP_PX) ? message.decimal(Tag.STOP_PX) : null,
                 message.optionalText(Tag.POSITION_EFFECT));
     }
 
@@ -59,6 +67,16 @@ public record Instructions(
         }
         if (payForSpeed != null) {
             options = options.withPayForSpeed(Dollars.limit("PayForSpeed(" + Tag.PAY_FOR_SPEED + ")", payForSpeed));
+        }
+        if (maxFloor != null) {
+            options = options.with(
+                    options.extra().withDisplaySize(Sizes.parse("MaxFloor(111)", maxFloor, 1, Terms.SIZE_MAX)));
+        }
+        if (sliceMillis != null) {
+            options = options.with(options.extra().withSliceMillis(sliceMillis));
+        }
+        if (stopPrice != null) {
+            options = options.with(options.extra().withStopPrice(Dollars.limit("StopPx(99)", stopPrice)));
         }
         if (enterByMicros != null) {
             Refusal.require(enterByMicros > 0, "ValidUntilTime(62) must be after 1970");

@@ -56,6 +56,9 @@ public record OrderFields(
         checkKind();
         Refusal.require(size != null, "OrderQty(38) is required");
         Refusal.require(limit != null, "Price(44) is required");
+        Refusal.require(
+                (orderType == Codes.STOP_LIMIT) == (instructions.stopPrice() != null),
+                "StopPx(99) is required when OrdType(40) is 4, and not allowed otherwise");
         TimeInForce lasting = lasting();
         Refusal.require(
                 (lasting == TimeInForce.GTD) == (expireAtMicros != 0),
@@ -101,6 +104,12 @@ public record OrderFields(
         keep("WorkForMs(" + Tag.WORK_FOR_MS + ")", stated.workForMillis() == options.workForMillis());
         keep("PayForSpeed(" + Tag.PAY_FOR_SPEED + ")", Objects.equals(stated.payForSpeed(), options.payForSpeed()));
 
+        keep("OrdType(40)", orderType == Codes.orderType(terms));
+        keep("StopPx(99)", stated.extra().stopPrice() == options.extra().stopPrice());
+        keep("MaxFloor(111)", stated.extra().displaySize() == options.extra().displaySize());
+        keep(
+                "SliceMs(" + Tag.SLICE_MS + ")",
+                stated.extra().sliceMillis() == options.extra().sliceMillis());
         // OrderQty is net of busts, and an order's size is not. A repeat may be from before the latest of them.
         Amendment amendment = amendment(id, 0);
         long corrected = 0;
@@ -123,7 +132,9 @@ public record OrderFields(
     }
 
     private void checkKind() {
-        Refusal.require(orderType == Codes.LIMIT, "OrdType(40) must be 2 (limit)");
+        Refusal.require(
+                orderType == Codes.LIMIT || orderType == Codes.STOP_LIMIT,
+                "OrdType(40) must be 2 (limit) or 4 (stop limit)");
         Refusal.require(unsupported == null, unsupported + " is not supported");
     }
 
