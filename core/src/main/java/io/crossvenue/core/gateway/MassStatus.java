@@ -24,6 +24,9 @@ public final class MassStatus {
     /** A list may spare no query after all, so such lists get only a part of the time, and so of the queries. */
     private static final int REST_PER_CATCH_UP = 3;
 
+    /** Children that so many seconds' queries would settle do not wait for the rest of a list. */
+    private static final double ASKED_WITHOUT_LIST_SEC = 0.05;
+
     private static final long REST_LEAST_NS = 250 * Time.MILLIS;
 
     private final Time time;
@@ -210,6 +213,10 @@ public final class MassStatus {
 
         @Override
         public void page(List<ListedChild> listed, Runnable next) {
+            // The open children come first, and the ended ones may fill more pages than this term has time for.
+            if (listed.stream().anyMatch(child -> !child.open())) {
+                poller.resting.askIfAtMost((int) (ASKED_WITHOUT_LIST_SEC * poller.scheduler.queriesPerSec()));
+            }
             time.after(BETWEEN_CATCH_UP_PAGES_NS, next);
         }
 

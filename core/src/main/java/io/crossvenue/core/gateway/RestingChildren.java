@@ -102,6 +102,13 @@ final class RestingChildren {
         }
     }
 
+    /** Stops waiting for the list if no more than so many are unconfirmed. */
+    void askIfAtMost(int count) {
+        if (unconfirmed.copy(count + 1).size() <= count) {
+            listEnded();
+        }
+    }
+
     /** Safety rule 4: to be missing from a list proves nothing, so it only earns a query. */
     void listEnded() {
         if (state == State.LISTING) {

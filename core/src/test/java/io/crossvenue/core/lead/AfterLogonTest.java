@@ -59,6 +59,21 @@ class AfterLogonTest {
         assertThat(orders).allMatch(order -> shard.order(order).free() == 0);
     }
 
+    /** A short term would never reach the end of the ended children, and each next leader would begin them again. */
+    @Test
+    void aFewThatAreMissingFromTheOpenChildrenAreAskedAboutBeforeTheListEnds() {
+        rest(4);
+        shard.newLeader();
+
+        venue.lists(List.of(open(0, 0), open(1, 0)), 0, 7);
+        shard.waitMillis(5);
+        assertThat(venue.queried).isEmpty();
+        venue.lists(List.of(open(2, 0), new ListedChild("older", "C.A", Side.BUY, false, false, 0)), 0, 8);
+        shard.waitMillis(5);
+
+        assertThat(venue.queried).containsExactly(id(3));
+    }
+
     @Test
     void aPageFromBeforeTheLogonSparesNoQuery() {
         rest(3);
