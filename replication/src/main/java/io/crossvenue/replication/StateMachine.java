@@ -16,12 +16,6 @@ public interface StateMachine {
      */
     void restore(byte[] snapshot);
 
-    /**
-     * A recovering replica has copied its peers' log and restored their snapshot, if any. It stays out of Raft until
-     * {@code done} is run, which says that whatever the snapshot leaves out has been copied and synced too.
-     */
-    void completeRecovery(Runnable done);
-
     /** What the state machine lacks before it can serve, for the replica's status; empty if nothing. It may still vote. */
     default String waitingFor() {
         return "";

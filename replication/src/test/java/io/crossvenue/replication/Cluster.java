@@ -36,8 +36,6 @@ public final class Cluster {
     static final Options SMALL = Options.DEFAULT.withSnapshotEntries(200).withSegmentBytes(4096);
     static final Duration PATIENCE = Duration.ofSeconds(30);
 
-    Duration recoveryTime = Duration.ofMillis(3);
-
     public final World world;
     final List<Referee> referees = new ArrayList<>();
     /** Every process ever started, replaced ones included. */
@@ -225,7 +223,6 @@ public final class Cluster {
                                     if (placement.replicasOf(shard).contains(router)
                                             && !process.ledgers.containsKey(shard)) {
                                         HashChain ledger = new HashChain(judges.get(shard), router, loop);
-                                        ledger.recoveryNs = recoveryTime.toNanos();
                                         ledger.replica = process.replication.join(shard, loop, ledger);
                                         process.ledgers.put(shard, ledger);
                                     }

@@ -22,7 +22,6 @@ final class HashChain implements StateMachine {
     List<LossWarning> warningsAtTermStart = List.of();
     int unfitRouter = -1;
     int restores;
-    long recoveryNs;
     private long lastTerm;
     private int lastNumber;
     private int proposed;
@@ -108,11 +107,6 @@ final class HashChain implements StateMachine {
         if (count > 0) {
             referee.applied(count, hash);
         }
-    }
-
-    @Override
-    public void completeRecovery(Runnable done) {
-        loop.schedule(recoveryNs, done);
     }
 
     @Override

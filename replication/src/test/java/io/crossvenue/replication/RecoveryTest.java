@@ -7,6 +7,7 @@ import io.crossvenue.replication.log.LogFolder;
 import io.crossvenue.replication.log.LogFormat;
 import io.crossvenue.replication.log.StoredLog;
 import io.crossvenue.replication.log.WholeFiles;
+import io.crossvenue.virtual.Delay;
 import io.crossvenue.virtual.Storage;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -201,8 +202,9 @@ class RecoveryTest {
         cluster.awaitReady().host(forgetful).kill();
         Storage.Image right = disk.copy();
         disk.erase();
+        disk.setSyncDelay(Delay.micros(50_000, 50_000));
         cluster.start(forgetful);
-        cluster.await(() -> cluster.status(forgetful).waitingFor().contains("finished orders"));
+        cluster.await(() -> cluster.status(forgetful).waitingFor().contains("its log to be written"));
         cluster.host(forgetful).kill();
 
         disk.restore(right);
@@ -270,15 +272,17 @@ class RecoveryTest {
     }
 
     @Test
-    void aRecoveredReplicaGetsNoWitnessAndNoVoteUntilItsStateMachineIsComplete() {
+    void aRecoveredReplicaGetsNoWitnessAndNoVoteUntilItsLogIsWritten() {
         wipe(forgetful);
-        cluster.recoveryTime = Duration.ofSeconds(20);
         cluster.start(forgetful);
-        cluster.await(() -> cluster.status(forgetful).waitingFor().contains("finished orders"));
+        cluster.await(() -> cluster.status(forgetful).waitingFor().contains("a copy of the log"));
+        disk.setFull(true);
+        cluster.await(() -> cluster.status(forgetful).waitingFor().contains("No space left"));
         cluster.host(stale).kill();
 
         assertThat(cluster.commitsAnything()).isFalse();
         assertThat(cluster.machine(forgetful).memory().files()).isEmpty();
+        disk.setFull(false);
         cluster.commit(1);
     }
 

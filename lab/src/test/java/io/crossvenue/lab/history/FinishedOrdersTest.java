@@ -20,6 +20,7 @@ import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
+import io.crossvenue.platform.LinkQuality;
 import io.crossvenue.replication.ReplicaStatus;
 import io.crossvenue.router.RouterEvent;
 import io.crossvenue.router.archive.ArchiveEvent;
@@ -79,6 +80,8 @@ class FinishedOrdersTest {
         Routers.Node leader = routers.leader();
         routers.nodes.get(1 - leader.id).host.kill();
         routers.runFor(1_000);
+        // It hands back as soon as it can, so the link is slow enough for a repeat to find it leading.
+        leader.machine.setQualityTo(late.machine, LinkQuality.ofMillis(20, 0));
         leader.router.handOver();
         routers.await(late::leads);
         CompletableFuture<Front.Accepted> repeat = late.send(front -> front.submit(key("o1"), buy(1)));
@@ -112,7 +115,7 @@ class FinishedOrdersTest {
             assertThat(node.status().waitingFor()).endsWith("crossvenue admin vouch " + node.id + " --accept-loss");
         }
         assertThatThrownBy(() -> routers.ask(front -> front.submit(key("o1"), buy(1))))
-                .hasMessageContaining(rebooted ? "no leader" : "archive of finished orders is behind");
+                .hasMessageContaining("archive of finished orders is behind");
 
         var unused = routers.nodes.get(1).router.vouchWithout(1);
         routers.awaitReady();
@@ -308,6 +311,44 @@ class FinishedOrdersTest {
         assertNothingIsForgotten();
     }
 
+    /** The survivor is first in line, or the replacement has the longer log and must win. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aReplacementVotesBeforeItHasTheFinishedOrdersAndLeadsOnlyAfterwards(boolean survivorIsBehind) {
+        routers = Routers.trading(1);
+        trade(40);
+        Routers.Node leader = routers.leader();
+        Routers.Node replaced = routers.others(leader).get(0);
+        Routers.Node survivor = routers.others(leader).get(1);
+        replaced.machine.powerOff();
+        replaced.machine.disk().erase();
+        replaced.faults.archiveStalled = true;
+        replaced.start();
+        routers.runFor(3_000);
+        assertThat(replaced.status().waitingFor()).isEqualTo("the finished orders to be copied");
+        if (survivorIsBehind) {
+            routers.world.partition(leader.machine, survivor.machine);
+        }
+        Order last = routers.result(leader.send(front -> front.submit(key("last"), buy(1))))
+                .order();
+
+        leader.host.kill();
+        routers.runFor(150);
+
+        assertThat(survivor.leads()).isTrue();
+        Front.Accepted repeat = routers.result(survivor.send(front -> front.submit(key("o1"), buy(1))));
+        assertThat(repeat).isEqualTo(new Front.Accepted(traded.get(0), false));
+        assertThat(routers.order("last").id()).isEqualTo(last.id());
+        assertThat(routers.trade("after", 1).status()).isEqualTo(Status.FILLED);
+        assertThat(replaced.status().ready()).isFalse();
+
+        replaced.faults.releaseArchive();
+        routers.awaitReady();
+        makeLeader(replaced);
+        assertThat(routers.ask(front -> front.submit(key("o1"), buy(1))).changed())
+                .isFalse();
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
     void aRouterWithAnOldDiskRemembersEverythingWhenItLeads(long seed) {
@@ -460,24 +501,6 @@ class FinishedOrdersTest {
         assertThat(own.orders()).containsExactly(finished);
         assertThat(search).isNotDone();
         assertThat(routers.result(search).orders()).containsExactly(finished);
-    }
-
-    @Test
-    void aRouterWithAnEmptyDiskDoesNotVoteUntilItHasTheFinishedOrders() {
-        routers = Routers.trading(1);
-        trade(40);
-        Routers.Node replaced = routers.follower();
-        replaced.machine.powerOff();
-        replaced.machine.disk().erase();
-
-        replaced.faults.archiveStalled = true;
-        replaced.start();
-        routers.runFor(5_000);
-        assertThat(replaced.status().role()).isEqualTo("recovering");
-        assertThat(replaced.status().waitingFor()).contains("finished orders");
-
-        replaced.faults.releaseArchive();
-        routers.awaitReady();
     }
 
     @Test

@@ -30,7 +30,6 @@ import org.slf4j.LoggerFactory;
 /** Brings a replica to where it may join Raft: reads the disk, and inherits or recovers unless a witness vouches for it. */
 final class ReplicaStart {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaStart.class);
-    private static final String FINISHED_ORDERS = "the finished orders to be copied";
 
     private final ReplicaGroup group;
     private final PeerPort port;
@@ -96,8 +95,7 @@ final class ReplicaStart {
     }
 
     String waitingFor() {
-        String step = waitingFor.isEmpty() && recovery != null ? recovery.waitingFor() : waitingFor;
-        return step.equals(FINISHED_ORDERS) && !machine.waitingFor().isEmpty() ? machine.waitingFor() : step;
+        return waitingFor.isEmpty() && recovery != null ? recovery.waitingFor() : waitingFor;
     }
 
     /** The router is stopping, so the replica does not start again. */
@@ -317,12 +315,10 @@ final class ReplicaStart {
 
     private void recovered(ReplicaCopy copy, StoredLog before) {
         stopInheriting();
-        install(copy, before, serial -> {
-            waitingFor = FINISHED_ORDERS;
-            Runnable joinNow = ifCurrent(
-                    () -> join(copy.log().with(Objects.requireNonNull(recovery).hardState()), serial));
-            machine.completeRecovery(() -> group.loop().execute(joinNow));
-        });
+        install(
+                copy,
+                before,
+                serial -> join(copy.log().with(Objects.requireNonNull(recovery).hardState()), serial));
     }
 
     private void install(ReplicaCopy copy, StoredLog before, Consumer<Long> then) {

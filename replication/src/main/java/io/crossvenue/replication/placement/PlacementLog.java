@@ -160,11 +160,6 @@ public final class PlacementLog implements StateMachine {
     }
 
     @Override
-    public void completeRecovery(Runnable done) {
-        machine.completeRecovery(done);
-    }
-
-    @Override
     public String waitingFor() {
         return machine.waitingFor();
     }

@@ -177,11 +177,6 @@ public record CommitProbe(int perSecond, int entryBytes, Duration warmUp, Durati
         public void restore(byte[] snapshot) {}
 
         @Override
-        public void completeRecovery(Runnable done) {
-            done.run();
-        }
-
-        @Override
         public void startLeading(long term) {
             leading = true;
             timing.leaders.add(

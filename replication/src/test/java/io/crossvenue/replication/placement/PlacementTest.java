@@ -211,9 +211,6 @@ class PlacementTest {
             }
 
             @Override
-            public void completeRecovery(Runnable done) {}
-
-            @Override
             public void startLeading(long term) {}
 
             @Override

@@ -38,9 +38,6 @@ public interface Archive {
     /** Whether it hears enough other archives to learn what a majority has stored. */
     boolean hearsMajority();
 
-    /** Runs the task once this replica has stored and synced all orders through the position. */
-    void whenSynced(long through, Runnable task);
-
     /** How this replica can get the orders that it lacks and that the ledger has evicted. Null if it lacks none. */
     @Nullable
     Gap gap(long evictedThrough);

@@ -50,7 +50,6 @@ public final class ShardArchive implements Archive {
     private final Salvage salvage;
     private final Copier copier;
     private final Deque<PackedOrder> backlog = new ArrayDeque<>();
-    private final List<Waiter> waiters = new ArrayList<>();
 
     /** How far the store reaches. */
     private long held;
@@ -82,8 +81,6 @@ public final class ShardArchive implements Archive {
     private long syncs;
     private boolean gathering;
     private boolean syncPlanned;
-
-    private record Waiter(long through, Runnable task) {}
 
     /** Opens the store, which blocks for a moment. Call it on the loop, or before the loop has any use for it. */
     public ShardArchive(
@@ -247,15 +244,6 @@ public final class ShardArchive implements Archive {
     }
 
     @Override
-    public void whenSynced(long through, Runnable task) {
-        if (through <= synced()) {
-            loop.execute(task);
-        } else {
-            waiters.add(new Waiter(through, task));
-        }
-    }
-
-    @Override
     public boolean isStalled() {
         return workers.isStalled();
     }
@@ -351,7 +339,7 @@ public final class ShardArchive implements Archive {
                 if (shared[0] < expected) {
                     rewind(stored);
                 }
-                syncedMore();
+                announce();
             }
         });
     }
@@ -381,7 +369,7 @@ public final class ShardArchive implements Archive {
                 checked = true;
                 stored = held;
             }
-            syncedMore();
+            announce();
             advance();
         });
     }
@@ -441,7 +429,7 @@ public final class ShardArchive implements Archive {
                 write(OrderStore::sync, () -> {
                     syncPlanned = false;
                     durable = Math.max(durable, through);
-                    syncedMore();
+                    announce();
                 });
                 if (++syncs % SYNCS_FOR_EACH_INDEX == 0) {
                     write(OrderStore::index, () -> {});
@@ -452,14 +440,6 @@ public final class ShardArchive implements Archive {
 
     private long synced() {
         return Math.min(stored, durable);
-    }
-
-    private void syncedMore() {
-        announce();
-        List<Waiter> due =
-                waiters.stream().filter(waiter -> waiter.through <= synced()).toList();
-        waiters.removeAll(due);
-        due.forEach(waiter -> waiter.task.run());
     }
 
     private void announce() {

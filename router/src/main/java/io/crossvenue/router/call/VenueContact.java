@@ -8,7 +8,8 @@ import java.util.List;
  * @param venues those whose feeds it has just heard
  * @param loggedOn those at which it leads, has logged on, and has not failed since
  * @param failed those to which it could not log on when it last led
- * @param diskIsSick a disk of its log, snapshots or finished orders is full, failing or hung
+ * @param diskIsSick a disk of its log, snapshots or finished orders is full, failing or hung, or finished orders
+ *     are missing from it
  */
 public record VenueContact(List<String> venues, List<String> loggedOn, List<String> failed, boolean diskIsSick) {
     public static final VenueContact NONE = new VenueContact(List.of(), List.of(), List.of(), false);

@@ -86,18 +86,16 @@ class ShardArchiveTest {
     void newerOrdersWaitUntilTheGapBeforeThemIsFilled() {
         a.add(range(1, MANY));
         cluster.world.partition(a.machine, c.machine);
-        List<String> heard = new ArrayList<>();
         c.add(range(1, 5));
         c.restored(MANY);
         c.add(range(MANY + 1, MANY + 5));
-        c.run(archive -> archive.whenSynced(version(MANY), () -> heard.add("synced")));
         cluster.runFor(3);
         assertThat(c.archive.storedThrough()).isLessThanOrEqualTo(version(5));
-        assertThat(heard).isEmpty();
+        assertThat(c.archive.gap(version(MANY))).isNotNull();
 
         cluster.world.healAll();
         cluster.runFor(5);
-        assertThat(heard).containsExactly("synced");
+        assertThat(c.archive.gap(version(MANY))).isNull();
         c.assertHas(1, MANY + 5);
     }
 

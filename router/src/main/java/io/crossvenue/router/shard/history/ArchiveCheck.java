@@ -24,14 +24,13 @@ public final class ArchiveCheck {
 
     private static void watch(LeaderTerm term, Archive archive, Replica replica, HistoryCheck history, int deafChecks) {
         history.archiveLost(archive.lostThrough());
-        term.after(EVERY_NS, () -> {
-            Gap gap = archive.gap(term.leader.ahead().evictedThrough());
-            if (gap != null && gap.copying()) {
-                replica.handOver();
-            } else if (deafChecks >= DEAF_CHECKS_MAX) {
-                replica.passOn();
-            }
-            watch(term, archive, replica, history, archive.hearsMajority() ? 0 : deafChecks + 1);
-        });
+        Gap gap = archive.gap(term.leader.ahead().evictedThrough());
+        if (gap != null && gap.copying()) {
+            replica.handOver();
+        } else if (deafChecks >= DEAF_CHECKS_MAX) {
+            replica.passOn();
+        }
+        term.after(
+                EVERY_NS, () -> watch(term, archive, replica, history, archive.hearsMajority() ? 0 : deafChecks + 1));
     }
 }

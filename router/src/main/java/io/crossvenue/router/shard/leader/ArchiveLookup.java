@@ -46,6 +46,11 @@ public final class ArchiveLookup {
         return through >= evicted() && !archive.mayHold(key) ? new Command.Checked(through, Holding.NONE) : null;
     }
 
+    /** Whether the archive lacks orders that have left the ledger, so that no read can be answered. */
+    public boolean isBehind() {
+        return forLeader.through() < evicted();
+    }
+
     /** Tells whether a stored order is in a gap that another replica has, and this one has not. Any thread may use the result. */
     public Predicate<Order> lostElsewhere() {
         long here = archive.passedLossThrough();
