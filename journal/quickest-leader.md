@@ -37,5 +37,22 @@ Traders who were connected to the slow router stayed there. The sound p99 is hig
 It ran again at the peak, at `bc576656` on 12 cores, and was cut off before its audit. The lead moved after about 8, 6 and 5 s, each time with an alert.
 The p99 in each 5 s was 80 ms before. From 15 s after each fault it was about 220 with loss and 135 with delay, and it was back at 80 within 5 s of the slow disk. **So two of the three miss the target.** We suspect the traders who stay on the slow router.
 
-## What it does not see
-Loss on the way to the venues alone, since only the freshest stamp of each second counts.
+## Late replies
+The rule did not see loss on the way to the venues alone, since only the freshest stamp of each second counts. A leader that lost 5% of those packets kept the lead, at nine times the p99.
+
+| Option | Verdict |
+|---|---|
+| Count the kernel's retransmissions | Not built. It is one more symptom, needs Linux's own transport, and misses a thin or congested link. |
+| Compare the feeds' mean age | Not built. A busy feed repairs a loss within a batch, where a lone order waits 200 ms. |
+| Replace the whole survey by the leader's times to done | Not built. They grow with load and with the market, and nothing would say which successor is better, or that a first leader is far away. |
+| **Add what the leader's messages really waited to the same sum** | Chosen. It is still one rule, with one threshold, and it does not ask why replies are late. |
+
+A wait counts when a session gave no reply at all for longer than its usual round trip. One late acknowledgement, which later replies overtake, does not. Silences are counted in the thread's own 50 ms checks, so its load and pauses add nothing.
+They count once they end, so a venue that hangs costs one second's figure.
+
+Only a leader has this figure. So the cure is a trial: the lead moves, and the old leader keeps its figure for five minutes, and twice as long each later time. If the venues are slow for everyone, the lead goes round once and rests.
+
+**The first version took the median of the venues, and saw nothing.** On real TCP the stalls are long and rare: in most seconds one or two venues of six had one, of 15 to 400 ms for the mean message, and the rest none. With no fault, 20 seconds had one small stall in all.
+The figure is now the worst venue's, without the one that has been late most often. So one sick venue moves nothing, and two at once cost a trial.
+
+The second version still kept the lead for the 20 s of a run on a noisy machine, with five bad seconds in ten at best. A second that would have saved 40 ms now counts twice. That also replaces a leader that is 70 ms away within 5 s, where it took over 6. In the next real run the lead moved after 5.4 s, with a clean audit.

@@ -32,6 +32,11 @@ final class VenueHealth {
     private long haltShownUntilNs;
     private long unansweredSinceNs;
     private int unanswered;
+    private int looksUnanswered;
+    private long silenceCostNs;
+    private boolean silenceIsLong;
+    private int sentSinceLook;
+    private long costSinceLookNs;
     private boolean endedUnanswered;
     private long askedId;
     private long answeredId;
@@ -94,9 +99,25 @@ final class VenueHealth {
 
     void sent() {
         alarms.sent();
+        sentSinceLook++;
         if (unanswered++ == 0) {
             unansweredSinceNs = time.nowNs();
+            looksUnanswered = 0;
+            silenceCostNs = 0;
+            silenceIsLong = false;
         }
+    }
+
+    /** A silence is measured in looks, so that a pause or a long turn of this thread adds nothing. */
+    ReplyWait look(long everyNs) {
+        if (unanswered > 0) {
+            silenceCostNs += unanswered * everyNs;
+            silenceIsLong = looksUnanswered++ * everyNs > timing.usualRoundTripNs();
+        }
+        ReplyWait wait = new ReplyWait(sentSinceLook, costSinceLookNs);
+        sentSinceLook = 0;
+        costSinceLookNs = 0;
+        return wait;
     }
 
     void asked(long queryId) {
@@ -130,6 +151,7 @@ final class VenueHealth {
 
     void heard() {
         alarms.heard();
+        costSinceLookNs += unanswered > 0 && silenceIsLong ? silenceCostNs : 0;
         unanswered = 0;
         endedUnanswered = false;
     }

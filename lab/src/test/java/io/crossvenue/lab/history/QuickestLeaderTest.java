@@ -18,7 +18,7 @@ class QuickestLeaderTest {
     private int orders;
 
     @ParameterizedTest
-    @CsvSource({"35, 0, true", "6, 0, true", "6, 0, false", "0, 0.02, true"})
+    @CsvSource({"35, 0, true", "6, 0, true", "6, 0, false", "0, 0.02, true", "0, 0.2, false"})
     void aLeaderWithSlowLinksHandsOverOnceAndSaysWhy(double ms, double loss, boolean toRoutersToo) {
         long term = first.status().term();
         slow(first, LinkQuality.ofMillis(ms, loss), toRoutersToo);
@@ -44,6 +44,27 @@ class QuickestLeaderTest {
 
         assertThat(routers.leader()).isNotSameAs(first);
         assertThat(alerts()).singleElement().asString().contains("need 50.");
+    }
+
+    @Test
+    void oneThatIsVerySlowGoesWithinFiveSeconds() {
+        trade(5);
+        slow(first, LinkQuality.ofMillis(35, 0), true);
+
+        routers.runFor(5_000);
+
+        assertThat(routers.leader()).isNotSameAs(first);
+    }
+
+    @Test
+    void theLeadComesToRestIfRepliesAreAsLateForEveryRouter() {
+        routers.nodes.forEach(node -> slow(node, LinkQuality.ofMillis(0, 0.2), false));
+        trade(40);
+        long term = routers.leader().status().term();
+
+        trade(60);
+
+        assertThat(routers.leader().status().term()).isEqualTo(term);
     }
 
     @Test

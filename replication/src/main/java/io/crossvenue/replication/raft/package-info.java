@@ -29,8 +29,9 @@
  *       leaves it out. If there is none, it leads on.
  *   <li>If it cannot dial most of the shard's routers, it has not heard their clocks. It is then not ready, and hands
  *       over half a second after its election. So does a new cluster's router that lacks {@code first-desk}.
- *   <li>If another replica would have saved each order 5 ms in five of the last ten seconds, it hands over. Routers
- *       compare their round trips, lost packets and syncs, and how old the venues' feeds are on arrival. Seconds in
+ *   <li>If another replica would have saved each order 5 ms in five of the last ten seconds, or 40 ms in three, it hands over. Routers
+ *       compare their round trips, lost packets and syncs, how old the venues' feeds are on arrival, and how late the
+ *       venues' replies were when each last led. Seconds in
  *       which the leader is overloaded do not count, and a slow router is the last choice as a successor. Each such
  *       handover doubles the least time that this router next leads, from 5 s to 5 minutes.
  *   <li>With several shards, a shard's first replica asks for the lead once it has been fit for 10 s. That wait doubles

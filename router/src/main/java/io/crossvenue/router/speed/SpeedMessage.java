@@ -15,8 +15,14 @@ public sealed interface SpeedMessage {
      * @param roundTripsNs the mean to each other router, which counts the waits for lost packets
      * @param syncNs how long its log's syncs took
      * @param feedLeadsNs by venue, the most by which a stamp on the feed was ahead of the sender's clock when it arrived
+     * @param replyWaitNs see {@link ReplyWaits}
      */
-    record Figures(Map<Integer, Long> roundTripsNs, long syncNs, Map<String, Long> feedLeadsNs, Stance stance)
+    record Figures(
+            Map<Integer, Long> roundTripsNs,
+            long syncNs,
+            Map<String, Long> feedLeadsNs,
+            long replyWaitNs,
+            Stance stance)
             implements SpeedMessage {}
 
     /** Whether a router will have the lead move for the sake of speed. */

@@ -11,13 +11,15 @@ import java.util.OptionalLong;
 
 /**
  * Which of a shard's replicas would be slow leaders. One is slow if, in half of the last ten seconds, the same other
- * replica would have saved each order 5 ms. It stays so until ten seconds have passed with no such saving.
+ * replica would have saved each order 5 ms. A second that would have saved 40 ms counts twice. It stays so until ten
+ * seconds have passed with no such saving.
  */
 public final class SpeedRanking {
     private static final long WORTH_A_MOVE_NS = 5 * Time.MILLIS;
-    private static final int SECONDS_KEPT = 10;
+    private static final long COUNTS_TWICE_NS = 40 * Time.MILLIS;
+    static final int SECONDS_KEPT = 10;
 
-    /** For each pair of a slower and a quicker router, one bit for each recent second in which that was so. */
+    /** For each pair of a slower and a quicker router, two bits for each recent second, which say how often it counts. */
     private final Map<List<Integer>, Integer> outrun = new HashMap<>();
 
     /** By slow router, the latest reason. */
@@ -28,7 +30,7 @@ public final class SpeedRanking {
     /** Takes one second's figures, of any routers. */
     public void add(Map<Integer, SpeedMessage.Figures> figures, List<Integer> replicas) {
         latest = figures;
-        outrun.replaceAll((pair, seconds) -> (seconds << 1) & ((1 << SECONDS_KEPT) - 1));
+        outrun.replaceAll((pair, seconds) -> aSecondLater(seconds, 2));
         outrun.values().removeIf(seconds -> seconds == 0);
         for (int router : replicas) {
             replicas.stream().filter(this::isWilling).forEach(other -> compare(router, other, replicas));
@@ -36,6 +38,11 @@ public final class SpeedRanking {
         slow.keySet()
                 .removeIf(router ->
                         outrun.keySet().stream().noneMatch(pair -> pair.get(0).equals(router)));
+    }
+
+    /** Ages a set of bits, which has so many for each recent second. */
+    static int aSecondLater(int seconds, int bitsEach) {
+        return (seconds << bitsEach) & ((1 << (SECONDS_KEPT * bitsEach)) - 1);
     }
 
     /** Whether the router is a good place for the lead, as far as speed goes. */
@@ -62,10 +69,15 @@ public final class SpeedRanking {
         if (own.isEmpty() || theirs.isEmpty()) {
             return;
         }
-        long venuesNs = fartherFromVenuesNs(
-                Objects.requireNonNull(latest.get(router)), Objects.requireNonNull(latest.get(other)));
-        if (own.getAsLong() - theirs.getAsLong() + venuesNs >= Math.max(WORTH_A_MOVE_NS, theirs.getAsLong() / 2)
-                && 2 * Integer.bitCount(outrun.merge(List.of(router, other), 1, (seconds, now) -> seconds | now))
+        SpeedMessage.Figures ownFigures = Objects.requireNonNull(latest.get(router));
+        SpeedMessage.Figures theirFigures = Objects.requireNonNull(latest.get(other));
+        long venuesNs =
+                fartherFromVenuesNs(ownFigures, theirFigures) + ownFigures.replyWaitNs() - theirFigures.replyWaitNs();
+        long marginNs = Math.max(WORTH_A_MOVE_NS, (theirs.getAsLong() + theirFigures.replyWaitNs()) / 2);
+        long savingNs = own.getAsLong() - theirs.getAsLong() + venuesNs;
+        int bits = savingNs >= COUNTS_TWICE_NS ? 0b11 : 0b01;
+        if (savingNs >= marginNs
+                && 2 * Integer.bitCount(outrun.merge(List.of(router, other), bits, (seconds, now) -> seconds | now))
                         >= SECONDS_KEPT) {
             slow.put(
                     router,

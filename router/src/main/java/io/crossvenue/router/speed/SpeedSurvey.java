@@ -43,6 +43,7 @@ public final class SpeedSurvey {
     private final Loop loop;
     private final int self;
     private final FeedLeads feeds = new FeedLeads();
+    private final ReplyWaits replies = new ReplyWaits();
     private final Map<Integer, End> ends = new TreeMap<>();
     private final List<Consumer<Map<Integer, SpeedMessage.Figures>>> listeners = new CopyOnWriteArrayList<>();
     private LongSupplier syncNs = () -> 0;
@@ -79,6 +80,10 @@ public final class SpeedSurvey {
 
     public FeedLeads feeds() {
         return feeds;
+    }
+
+    public ReplyWaits replies() {
+        return replies;
     }
 
     /** Any thread may call it. */
@@ -136,7 +141,8 @@ public final class SpeedSurvey {
                 : cold && loop.nowNs() - startedNs < COLD_MAX_NS
                         ? SpeedMessage.Stance.DECLINING
                         : SpeedMessage.Stance.WILLING;
-        SpeedMessage.Figures own = new SpeedMessage.Figures(roundTripsNs, syncNs.getAsLong(), feeds.take(), stance);
+        SpeedMessage.Figures own =
+                new SpeedMessage.Figures(roundTripsNs, syncNs.getAsLong(), feeds.take(), replies.takeNs(), stance);
         all.put(self, own);
         ownFigures = own;
         listeners.forEach(listener -> listener.accept(all));
@@ -211,7 +217,8 @@ public final class SpeedSurvey {
         SpeedMessage.Figures byOwnClock(SpeedMessage.Figures theirs) {
             Map<String, Long> leadsNs = new TreeMap<>(theirs.feedLeadsNs());
             leadsNs.replaceAll((venue, leadNs) -> leadNs + clockLeadNs);
-            return new SpeedMessage.Figures(theirs.roundTripsNs(), theirs.syncNs(), leadsNs, theirs.stance());
+            return new SpeedMessage.Figures(
+                    theirs.roundTripsNs(), theirs.syncNs(), leadsNs, theirs.replyWaitNs(), theirs.stance());
         }
 
         @Override

@@ -50,6 +50,9 @@ public final class VenueReach {
     public interface Listener {
         Logons logons();
 
+        /** Called on every check. */
+        void checked(long everyNs);
+
         boolean diskIsSick();
 
         void contactChanged();
@@ -100,6 +103,7 @@ public final class VenueReach {
         List<String> venues = new ArrayList<>();
         List<String> loggedOn = new ArrayList<>();
         List<String> failed = new ArrayList<>();
+        listener.checked(CHECK_NS);
         Logons logons = listener.logons();
         for (Heard feed : feeds) {
             LogonRecord logon = feed.logon;
