@@ -109,7 +109,11 @@ final class ClusterCalls {
     }
 
     CompletableFuture<HttpAnswer> reopen(HttpCall call) {
-        return apiThread.front().reopen(call.trader().name(), call.timing()).thenApply(saved -> HttpAnswer.empty(204));
+        JsonFields body = call.saysNothing() ? null : call.body("positionsChecked");
+        CompletableFuture<?> done = body != null && body.flag("positionsChecked")
+                ? apiThread.front().positionsChecked(call.trader().name(), call.timing())
+                : apiThread.front().reopen(call.trader().name(), call.timing());
+        return done.thenApply(saved -> HttpAnswer.empty(204));
     }
 
     private static IntactStarts intactStarts(HttpCall call) {

@@ -252,7 +252,7 @@ final class Routes {
         operator(GET, "/health", "getHealth", cluster::health);
         operator(GET, "/latency", "getLatency", cluster::latency);
         operator(POST, "/venues/:venue/waiver", "waiveVenue", cluster::waive);
-        operator(POST, "/reopen", "reopen", inTime(bare(cluster::reopen)));
+        operator(POST, "/reopen", "reopen", inTime(cluster::reopen));
         operator(POST, "/handover", "handOver", inTime(cluster::handOver));
         add(
                 POST,

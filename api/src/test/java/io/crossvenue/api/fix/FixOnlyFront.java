@@ -137,6 +137,11 @@ abstract class FixOnlyFront implements Front {
     }
 
     @Override
+    public CompletableFuture<?> positionsChecked(String by, Timing timing) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
     public CompletableFuture<?> reopen(String by, Timing timing) {
         throw new UnsupportedOperationException();
     }

@@ -200,6 +200,20 @@ class AccessTest {
     }
 
     @Test
+    void onlyAReopenThatSaysSoEndsADoubtAboutPositions() {
+        assertThat(server.call("POST", "/v1/admin/reopen", OPERATOR, "").statusCode())
+                .isEqualTo(204);
+        assertThat(server.front.positionsCheckedBy).isEmpty();
+
+        server.front.awaitsReopen = true;
+        assertThat(server.call("POST", "/v1/admin/reopen", OPERATOR, "{\"positionsChecked\":true}")
+                        .statusCode())
+                .isEqualTo(204);
+        assertThat(server.front.positionsCheckedBy).isNotEmpty();
+        assertThat(server.front.awaitsReopen).isTrue();
+    }
+
+    @Test
     void theStatusAsksForAReopenOnlyOnceItsReplicasAreReady() throws IOException {
         server.front.awaitsReopen = true;
         ReplicaStatus empty = new ReplicaStatus("recovering", 0, -1, 0, false, "a replica that has a log");

@@ -90,6 +90,7 @@ final class ScriptedFront implements Front {
     volatile boolean ready = true;
     volatile boolean reopening;
     volatile boolean awaitsReopen;
+    volatile String positionsCheckedBy = "";
     volatile boolean listingsInUse;
     volatile boolean shardAway;
     volatile List<Integer> outOfReach = List.of();
@@ -418,6 +419,12 @@ final class ScriptedFront implements Front {
     public CompletableFuture<Order> settleByHand(
             String by, String childId, List<Execution> fills, String note, boolean route, Timing timing) {
         return refuse(Refusal.Kind.UNAVAILABLE);
+    }
+
+    @Override
+    public CompletableFuture<?> positionsChecked(String by, Timing timing) {
+        positionsCheckedBy = by;
+        return CompletableFuture.completedFuture(true);
     }
 
     @Override

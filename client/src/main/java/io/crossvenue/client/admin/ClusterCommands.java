@@ -107,8 +107,22 @@ final class ClusterCommands {
             name = "reopen",
             description = "Let the desk trade after over 30 s without a majority. A repeat changes nothing.")
     static final class Reopen extends OperatorCommand {
+        @Option(
+                names = "--positions-checked",
+                description = "Reopen the shards whose positions a pick has left in doubt, once you have mended them.")
+        boolean positionsChecked;
+
         @Override
         protected void run(ApiClient api) throws IOException, InterruptedException {
+            if (positionsChecked) {
+                JsonNode word = body().put("positionsChecked", true);
+                api.call("POST", admin("reopen"), word);
+                show(
+                        word,
+                        (out, done) ->
+                                out.line(done, "No positions are in doubt now. Kill switches stay as they are."));
+                return;
+            }
             api.call("POST", admin("reopen"), null);
             show(
                     body().put("awaitsReopen", false),

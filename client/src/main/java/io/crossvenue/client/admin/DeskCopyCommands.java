@@ -55,7 +55,7 @@ final class DeskCopyCommands {
                 out.gap()
                         .line(
                                 copy,
-                                "If you pick this one, these contracts' positions may not come back exactly: {lostCosts}");
+                                "If you pick this one, these contracts' costs may not come back exactly: {lostCosts}");
             }
         }
     }

@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A whole copy changes at once what many revisions did in turn, as did an earlier release's repair. Positions depend on that
@@ -22,16 +23,16 @@ public final class DeskSteps {
     }
 
     /**
-     * The desk to which positions must first be taken back. It is {@code before} itself, unless a pick has dropped that copy.
+     * Null unless a pick has dropped the earlier desk's copy, so that positions must first be taken back.
      *
      * @param news the revisions that the earlier desk lacks, as far as history has them
      */
-    public static Desk start(Desk before, Desk next, List<Revision> news) {
+    public static @Nullable DeskRewind rewind(Desk before, Desk next, List<Revision> news) {
         DeskRewind rewind = followFork(news) ? new DeskRewind(before, next) : null;
-        return rewind != null && rewind.isNeeded() ? rewind.desk() : before;
+        return rewind != null && rewind.isNeeded() ? rewind : null;
     }
 
-    /** The desks through which positions must pass after {@link #start}, of which the last is {@code next}. */
+    /** The desks through which positions must pass from where a {@link #rewind} has left them. The last is {@code next}. */
     public static List<Desk> between(Desk before, Desk start, Desk next, List<Revision> news) {
         if (next.revision() == before.revision() + 1
                 && news.stream().flatMap(DeskHistory::replacedBy).findAny().isEmpty()) {
@@ -61,21 +62,16 @@ public final class DeskSteps {
         }
         List<String> doubts = new ArrayList<>();
         List<Revision> news = next.past().after(next.past().lastSharedWith(before.past()));
-        DeskRewind rewind = new DeskRewind(before, next);
-        if (followFork(news) && (!rewind.freedNames().isEmpty() || !rewind.namesAllFreed())) {
-            doubts.add("the dropped copy of the desk had freed the names of "
-                    + named(rewind.freedNames(), rewind.namesAllFreed())
-                    + ". What they paid stays in the traders' totals, and their costs are gone."
-                    + " Check those positions, whose sizes and cash may be wrong too");
-        }
-        if (followFork(news) && !rewind.undoneIn().isEmpty()) {
+        DeskRewind rewind = rewind(before, next, news);
+        if (rewind != null && !rewind.undoneIn().isEmpty()) {
             doubts.add("the dropped copy of the desk had undone adjustments in " + named(rewind.undoneIn(), true)
                     + ". They now count as the latest trades, so check the average costs there");
         }
         RevisionSpan span = span(before, next, news);
         boolean namesAll = span.tellsAll(DeskChange.FreeNames::new);
         if (!namesAll || !span.tellsAll(DeskChange.Resolve::new) || !span.tellsAll(DeskChange.Adjust::new)) {
-            List<String> names = freed(start(before, next, news), next, span).stream()
+            Desk start = rewind == null ? before : rewind.atFork(rewind.freedThrough(before.revision()));
+            List<String> names = freed(start, next, span).stream()
                     .map(FreedContract::name)
                     .distinct()
                     .toList();
@@ -88,7 +84,8 @@ public final class DeskSteps {
         return doubts;
     }
 
-    private static String named(Collection<String> names, boolean all) {
+    /** For an alert. */
+    public static String named(Collection<String> names, boolean all) {
         return Stream.concat(
                         names.stream().limit(NAMES_MAX),
                         all && names.size() <= NAMES_MAX ? Stream.empty() : Stream.of("any contracts not named here"))

@@ -11,8 +11,8 @@ import java.util.stream.Stream;
  *
  * @param changes its revisions since the fork, as far as history has them
  * @param rows each as a change that would set it
- * @param lostCosts the contracts whose positions may not come back exactly if this copy is picked, since another copy has freed
- *     their names or undone their adjustments
+ * @param lostCosts the contracts whose costs may not come back exactly if this copy is picked, since another copy has undone
+ *     their adjustments
  */
 public record OwnRows(DeskVersion copy, List<Revision> changes, List<DeskChange> rows, List<String> lostCosts) {
     /** Of each copy while the desk is forked, and otherwise of each that a pick has dropped. It is slow for a large desk. */
@@ -32,8 +32,7 @@ public record OwnRows(DeskVersion copy, List<Revision> changes, List<DeskChange>
                             of(copy, others),
                             others.stream()
                                     .map(other -> new DeskRewind(other, copy))
-                                    .flatMap(rewind ->
-                                            Stream.concat(rewind.freedNames().stream(), rewind.undoneIn().stream()))
+                                    .flatMap(rewind -> rewind.undoneIn().stream())
                                     .distinct()
                                     .toList());
                 })

@@ -20,6 +20,11 @@ record RevisionSpan(List<Revision> revisions, boolean unbroken) {
                 made, made.isEmpty() || made.get(made.size() - 1).number() == number + made.size());
     }
 
+    RevisionSpan through(int number) {
+        return new RevisionSpan(
+                revisions.stream().filter(each -> each.number() <= number).toList(), unbroken);
+    }
+
     <T extends DeskChange> Stream<T> each(Class<T> kind) {
         return revisions.stream().flatMap(revision -> DeskChanges.each(revision.change(), kind));
     }

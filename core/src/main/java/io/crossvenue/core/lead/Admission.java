@@ -58,6 +58,7 @@ final class Admission {
                 .requireNone(key); // Its copies do not queue, so they must cost no plan.
         List<Book> books = booksOf(key.contract(), terms);
         proposals.ledger().positions().relistings.requireNone(key.contract(), proposals.atMicros());
+        proposals.ledger().positions().afterPicks().requireNoDoubt();
         rate(key, by);
         if (proposals.ledger().orders().openCount() >= OPEN_ORDERS_MAX) {
             throw new Refusal(RefusalCode.NO_CAPACITY, "this shard already has " + OPEN_ORDERS_MAX + " open orders");

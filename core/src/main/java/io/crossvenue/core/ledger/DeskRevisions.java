@@ -3,6 +3,8 @@ package io.crossvenue.core.ledger;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.DeskChanges;
+import io.crossvenue.core.desk.DeskCopies;
+import io.crossvenue.core.desk.DeskRewind;
 import io.crossvenue.core.desk.DeskStaging;
 import io.crossvenue.core.desk.DeskSteps;
 import io.crossvenue.core.desk.DeskStop;
@@ -11,6 +13,8 @@ import io.crossvenue.core.desk.Revision;
 import io.crossvenue.core.order.Note;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Stop;
+import io.crossvenue.core.position.PositionRewind;
+import java.util.Iterator;
 import java.util.List;
 
 /** The part of a ledger that holds the desk, and does to the rest what each revision requires. */
@@ -93,19 +97,33 @@ final class DeskRevisions {
             ledger.stop(order, Stop.RELISTED, newest.by(), atMicros);
         }
         if (ledger.rules().atLeast(LedgerRules.FROM_0_6)) {
-            Desk start = DeskSteps.start(before, next, news);
-            ledger.positions().takeBack(before, start);
-            Desk last = start;
-            for (Desk step : DeskSteps.between(before, start, next, news)) {
-                // One that has left with no retirement was only in a dropped copy, and its positions stay.
-                changeBooks(last, step, step.ends().retiredSince(last.ends()));
-                last = step;
-            }
+            stepBooks(before, next, news, atMicros);
         } else {
             changeBooks(before, next, gone(before, next));
         }
         ledger.rulesChanged();
         return true;
+    }
+
+    private void stepBooks(Desk before, Desk next, List<Revision> news, long atMicros) {
+        if (ledger.rules().atLeast(LedgerRules.FROM_0_7)) {
+            ledger.positions().beginKeepingFreed(before.revision());
+        }
+        DeskRewind toFork = DeskSteps.rewind(before, next, news);
+        PositionRewind rewind = toFork == null ? null : new PositionRewind(ledger.positions(), toFork);
+        Desk last = rewind == null ? before : rewind.takeBack();
+        int followed = next.past().lastSharedWith(before.past());
+        for (Iterator<Desk> steps = DeskSteps.between(before, last, next, news).iterator(); steps.hasNext(); ) {
+            Desk step = steps.next();
+            if (rewind != null && !steps.hasNext()) {
+                rewind.finish(last, next, ledger.lastNumber())
+                        .forEach(text -> ledger.alert(new Note(atMicros, DeskCopies.AUTHOR, text)));
+            }
+            ledger.positions().keepFreed(last, step, followed, next.revision());
+            // One that has left with no retirement was only in a dropped copy, and its positions stay.
+            changeBooks(last, step, step.ends().retiredSince(last.ends()));
+            last = step;
+        }
     }
 
     private void changeBooks(Desk before, Desk next, List<String> retired) {

@@ -2,6 +2,7 @@ package io.crossvenue.core.ledger;
 
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.order.Holding;
+import io.crossvenue.core.order.Note;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.position.PositionState;
@@ -59,6 +60,18 @@ public sealed interface PositionCommand extends Command {
                 ledger.orders().forgetExposures();
             }
             return true;
+        }
+    }
+
+    /** An operator has mended the positions that a pick could not take back. */
+    record PositionsChecked(String by) implements PositionCommand {
+        @Override
+        public boolean applyTo(Ledger ledger, long atMicros) {
+            boolean doubted = ledger.positions().checked();
+            if (doubted) {
+                ledger.alert(new Note(atMicros, by, "has checked the positions that a pick left in doubt"));
+            }
+            return doubted;
         }
     }
 

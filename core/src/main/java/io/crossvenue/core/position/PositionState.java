@@ -30,11 +30,27 @@ public record PositionState(
         List<OlderTrades.Row> olderTrades,
         List<PendingRelistings.Row> relistings,
         List<Settlement> settlements,
-        long lastSettlement) {
+        long lastSettlement,
+        FreedPositions freed,
+        AfterPicks afterPicks) {
     public static final PositionState NONE = new PositionState(
-            null, List.of(), 0, List.of(), Marks.NONE, List.of(), List.of(), List.of(), List.of(), List.of(), 0);
+            null,
+            List.of(),
+            0,
+            List.of(),
+            Marks.NONE,
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            0,
+            FreedPositions.NONE,
+            AfterPicks.NONE);
 
     public PositionState {
+        freed = Objects.requireNonNullElse(freed, FreedPositions.NONE);
+        afterPicks = Objects.requireNonNullElse(afterPicks, AfterPicks.NONE);
         settlements = Objects.requireNonNullElse(settlements, List.of());
         relistings = Objects.requireNonNullElse(relistings, List.of());
         olderTrades = Objects.requireNonNullElse(olderTrades, List.of());
@@ -99,7 +115,7 @@ public record PositionState(
     }
 
     /** With the view's rows. */
-    PositionState with(PositionView view, List<OlderTrades.Row> older) {
+    PositionState with(PositionView view, List<OlderTrades.Row> older, FreedPositions withRows) {
         List<OfTrader> all = new ArrayList<>();
         new TreeMap<>(view.traders)
                 .forEach((trader, own) -> all.add(new OfTrader(trader, own.contracts(), own.rows(), own.retired())));
@@ -114,6 +130,8 @@ public record PositionState(
                 older,
                 relistings,
                 settlements,
-                lastSettlement);
+                lastSettlement,
+                withRows,
+                afterPicks);
     }
 }

@@ -178,7 +178,7 @@ class DeskCopiesTest {
 
     /** Shard 0 frees no name before it has the newest copy, so this takes a second restore, to the other copy. */
     @Test
-    void anUndoThatTurnsUpAfterItsNameWasFreedChangesNoBooksUntilAPickAndLosesNoCostSilently() {
+    void anUndoThatTurnsUpAfterItsNameWasFreedChangesNoBooksUntilAPickAndLosesNoCost() {
         ShardBooks healthy = retiredFlat().save("olga", UNDO_SALE);
         ShardBooks freed = retiredFlat().save(Revision.UPKEEP, FREE);
         Desk withUndo = healthy.desk();
@@ -190,13 +190,13 @@ class DeskCopiesTest {
         assertThat(OwnRows.in(freed.desk()))
                 .filteredOn(copy -> copy.copy().equals(withUndo.version()))
                 .flatMap(OwnRows::lostCosts)
-                .containsExactly("C0");
+                .isEmpty();
 
         Desk picked = DeskCopies.pick(freed.desk(), withUndo.version().id(), 7, "olga", 0);
 
         assertThat(healthy.meet(picked).books()).isEqualTo(withCost);
-        assertThat(freed.meet(picked).ledger.positions().of("ann", "C0").size()).isEqualTo(800_00);
-        assertThat(freed.doubts()).contains("had freed the names of C0", "costs are gone");
+        assertThat(freed.meet(picked).books()).isEqualTo(withCost);
+        assertThat(freed.doubts()).isEmpty();
     }
 
     /** The parts and their order are those that 0.6.0 wrote. */

@@ -1,12 +1,14 @@
 package io.crossvenue.core.desk;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -14,8 +16,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** Random histories of the desk, cut at every point as by a restore, which then catches up or forks. */
 @Tag("slow")
@@ -98,7 +98,7 @@ class RandomRestoresTest {
         }
     }
 
-    /** It takes a second restore, to the other copy. Only the shard that has freed a name can lose its costs, and it says so. */
+    /** It takes a second restore, to the other copy. */
     @ParameterizedTest
     @MethodSource("manySeeds")
     void aCopyThatTurnsUpAfterShard0HasFreedNamesLosesNoCostSilently(int seed) {
@@ -109,13 +109,11 @@ class RandomRestoresTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/pick-after-a-freed-name.md", withExceptions = MultipleFailuresError.class)
     void norDoesItChangeAnySizeOrCash() {
-        boolean right = manySeeds()
-                .mapToObj(seed -> history(seed, 2, REVISIONS))
-                .allMatch(all -> IntStream.range(1, all.size()).allMatch(cut -> keepsSizesAndCash(all, cut)));
-
-        assertSoftly(promise -> promise.assertThat(right).isTrue());
+        assertThat(manySeeds().boxed()).allMatch(seed -> {
+            List<Revision> all = history(seed, 2, REVISIONS);
+            return IntStream.range(1, all.size()).allMatch(cut -> keepsSizesAndCash(all, cut));
+        });
     }
 
     /** The copy that has not freed the backup's names is picked, and then frees them. */
@@ -128,8 +126,7 @@ class RandomRestoresTest {
             each.save(
                     Revision.UPKEEP, free(due.stream().filter(each.desk().ends().retired()::contains)));
         }
-        return loser.sizesBeside(List.of()).equals(wanted.sizesBeside(List.of()))
-                && loser.cash().equals(wanted.cash());
+        return loser.sizes().equals(wanted.sizes()) && loser.cash().equals(wanted.cash());
     }
 
     private static List<Revision> withNamesFreed(List<Revision> backup) {
@@ -174,7 +171,7 @@ class RandomRestoresTest {
         assertPicked(wanted, new ShardBooks(kept.subList(0, cut)).meet(picked), "a shard from before the fork", cut);
         assertThat(winner.doubts()).isEmpty();
         assertNothingOfTheOtherIsLost(Desk.of(dropped), wanted.desk(), picked);
-        loser.meet(picked);
+        loser.restart().meet(picked);
         assertThat(rows(loser.desk())).isEqualTo(rows(picked));
         assertThat(loser.stakesBeside(foretold))
                 .as("the other shard, cut at %d", cut)
@@ -185,20 +182,90 @@ class RandomRestoresTest {
         DeskChange own = new DeskChange.Together(dropped.subList(cut, dropped.size()).stream()
                 .map(Revision::change)
                 .toList());
-        List<String> freed = DeskChanges.each(own, DeskChange.FreeNames.class)
-                .flatMap(free -> free.rows().stream())
-                .toList();
         Stream<String> undoneIn = DeskChanges.each(own, DeskChange.Adjust.class)
                 .flatMap(adjust -> adjust.rows().stream())
                 .filter(Adjustment::isUndo)
                 .map(Adjustment::contract);
-        assertThat(foretold).isSubsetOf(Stream.concat(freed.stream(), undoneIn).toList());
-        assertThat(loser.sizesBeside(freed))
-                .as("the other shard, cut at %d", cut)
-                .isEqualTo(wanted.sizesBeside(freed));
-        if (freed.isEmpty()) {
-            assertThat(loser.money()).as("the other shard, cut at %d", cut).isEqualTo(wanted.money());
+        assertThat(foretold).isSubsetOf(undoneIn.toList());
+        assertSameSizesAndMoney(wanted, loser, "the other shard", cut);
+        // It learns of the dropped copy's freed names all at once, and every other time of some from before the fork
+        // too.
+        ShardBooks copier = new ShardBooks(dropped.subList(0, cut % 4 == 1 ? cut : 1 + cut / 2)).meet(Desk.of(dropped));
+        assertSameSizesAndMoney(wanted, copier.meet(picked), "one that had copied the other whole", cut);
+        assertThat(copier.doubts()).isEqualTo(loser.doubts());
+    }
+
+    private static void assertSameSizesAndMoney(ShardBooks wanted, ShardBooks shard, String which, int cut) {
+        assertThat(shard.sizes()).as("%s, cut at %d", which, cut).isEqualTo(wanted.sizes());
+        assertThat(shard.money()).as("%s, cut at %d", which, cut).isEqualTo(wanted.money());
+    }
+
+    /** Ann trades the contracts from before the fork, and Cat those that the dropped copy has listed under their names since. */
+    @Test
+    void everyFillStaysWithItsContract() {
+        int relisted = 0;
+        for (int seed = 1; seed <= 100; seed++) {
+            List<Revision> all = history(seed, 2, REVISIONS);
+            for (int cut = 1; cut < all.size(); cut += 6) {
+                List<Revision> other = grown(all.subList(0, cut), 1_000 * seed + cut, 2, cut + 1 + (seed + cut) % 50);
+                relisted += assertFillsStay(lostBranch(all, cut), other, cut, seed);
+            }
         }
+
+        assertThat(relisted).isGreaterThan(300);
+    }
+
+    /** Returns how many names had fills after they were listed again. */
+    private static int assertFillsStay(List<Revision> kept, List<Revision> dropped, int cut, int seed) {
+        Random random = new Random(seed);
+        ShardBooks wanted = new ShardBooks(List.of());
+        ShardBooks loser = new ShardBooks(List.of());
+        Desk atFork = Desk.of(kept.subList(0, cut));
+        Set<String> freed = new HashSet<>();
+        Map<String, Long> catBought = new TreeMap<>();
+        for (Revision revision : dropped) {
+            loser.revise(revision);
+            boolean shared = revision.number() <= cut;
+            if (shared) {
+                wanted.revise(revision);
+            } else {
+                DeskChanges.each(revision.change(), DeskChange.FreeNames.class)
+                        .forEach(each -> freed.addAll(each.rows()));
+            }
+            for (Contract contract : loser.desk().contracts()) {
+                String name = contract.name();
+                long size = 100 * (1 + random.nextInt(9));
+                if (random.nextInt(3) > 0 || !(shared || atFork.knowsContract(name))) {
+                    continue;
+                } else if (freed.contains(name)) {
+                    loser.buy("cat", name, size, 5_000);
+                    catBought.merge(name, size, Long::sum);
+                } else {
+                    List.of(wanted, loser).forEach(each -> each.buy("ann", name, size, 3_000));
+                }
+            }
+        }
+        kept.subList(cut, kept.size()).forEach(wanted::revise);
+
+        loser.restart().meet(wanted.desk()).restart().meet(Desks.picking(wanted.desk(), Desk.of(dropped)));
+
+        assertSameSizesAndMoney(wanted, loser, "seed " + seed, cut);
+        Map<String, Long> catHolds = new TreeMap<>();
+        for (String name : loser.ledger.positions().view("cat").contractsOf("cat", "", 1_000)) {
+            catHolds.merge(
+                    name.replaceAll("[.].*", ""),
+                    loser.ledger.positions().of("cat", name).size(),
+                    Long::sum);
+            assertThat(name.contains(".dropped-")
+                            || loser.desk()
+                                    .contract(name)
+                                    .listings()
+                                    .equals(Desk.of(dropped).contract(name).listings()))
+                    .isTrue();
+        }
+        assertThat(catHolds).as("seed %d, cut at %d", seed, cut).isEqualTo(catBought);
+        assertThat(loser.ledger.positions().view("cat").retired().cashMicros()).isZero();
+        return catBought.size();
     }
 
     /** Its kills and revocations stand, and its other rows can still be read. */

@@ -1,11 +1,24 @@
 package io.crossvenue.core.desk;
 
+import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.DeskCommand;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.ledger.LedgerRules;
 import io.crossvenue.core.ledger.PositionCommand;
 import io.crossvenue.core.ledger.ShardCommand;
+import io.crossvenue.core.order.Arrival;
+import io.crossvenue.core.order.ChildState;
+import io.crossvenue.core.order.Execution;
+import io.crossvenue.core.order.Holding;
+import io.crossvenue.core.order.Intent;
+import io.crossvenue.core.order.Listing;
+import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderIds;
+import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.core.order.Outcome;
+import io.crossvenue.core.order.Side;
+import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.order.TimeInForce;
 import io.crossvenue.core.position.PositionView;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,7 +29,7 @@ import java.util.stream.Collectors;
 
 /** The ledger of a shard that holds every contract, and follows a desk as a leader would have it. */
 final class ShardBooks {
-    final Ledger ledger = new Ledger(new OrderIds("cv", 0), order -> {});
+    Ledger ledger = new Ledger(new OrderIds("cv", 0), order -> {});
     private final List<String> doubts = new ArrayList<>();
 
     ShardBooks(List<Revision> history) {
@@ -59,9 +72,39 @@ final class ShardBooks {
         return this;
     }
 
+    /** Goes on from a snapshot. */
+    ShardBooks restart() {
+        ledger = new Ledger(ledger.ids(), ledger.frozenState().get(), order -> {});
+        return this;
+    }
+
+    /** Books a purchase on venue A. Another ledger makes its order, since this desk's switches and limits might refuse that. */
+    void buy(String trader, String contract, long size, int price) {
+        List<Order> versions = new ArrayList<>();
+        Ledger other = new Ledger(ledger.ids(), versions::add);
+        Desks.after(Desks.FIRST, Desks.contract(contract, "S-other"))
+                .history()
+                .forEach(revision -> other.apply(new DeskCommand.Revise(revision), 1));
+        other.apply(
+                new Command.Submit(
+                        new OrderKey(trader, contract, "o"),
+                        new Terms(Side.BUY, Outcome.YES, size, price, TimeInForce.GTC, 0),
+                        new Command.Checked(other.version(), Holding.NONE),
+                        Arrival.UNSEEN),
+                1);
+        other.apply(
+                new Command.Route(1, new Intent(new Listing("A", "S-other", Outcome.YES), price, size, true, 0)), 1);
+        String child = versions.get(versions.size() - 1).children().get(0).id();
+        other.apply(
+                new Command.Report(
+                        1, child, ChildState.FILLED, size, List.of(new Execution("x", price, size, 0)), 0, ""),
+                1);
+        ledger.positions().changed(null, versions.get(versions.size() - 1), desk());
+    }
+
     /** What its leader's alerts have said of its books. */
     String doubts() {
-        return String.join(" ", doubts);
+        return String.join(" ", doubts) + ledger.positions().afterPicks().doubt();
     }
 
     /** What each trader holds, with its cost, in every other contract. An adjustment that is taken back may leave an empty row. */
@@ -74,14 +117,13 @@ final class ShardBooks {
                 .collect(Collectors.toSet());
     }
 
-    /** What each trader holds on each venue, in every other contract. */
-    Map<String, Long> sizesBeside(List<String> contracts) {
+    /** What each trader holds on each venue. */
+    Map<String, Long> sizes() {
         Map<String, Long> all = new TreeMap<>();
         for (String trader : RandomHistory.TRADERS) {
             for (String contract : ledger.positions().contracts()) {
                 ledger.positions().of(trader, contract).parts().stream()
-                        .filter(part ->
-                                !contracts.contains(contract) && part.cost().size() != 0)
+                        .filter(part -> part.cost().size() != 0)
                         .forEach(part -> all.put(
                                 String.join(" ", trader, contract, part.venue()),
                                 part.cost().size()));

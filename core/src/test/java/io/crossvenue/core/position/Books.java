@@ -3,7 +3,10 @@ package io.crossvenue.core.position;
 import io.crossvenue.core.Fees;
 import io.crossvenue.core.desk.Adjustment;
 import io.crossvenue.core.desk.Contract;
+import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.DeskChanges;
+import io.crossvenue.core.desk.DeskCopies;
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.desk.Payout;
@@ -235,6 +238,20 @@ final class Books {
         change(listing());
     }
 
+    /** Follows a pick of the other copy, which is this desk with these changes. */
+    void pick(Desk atFork, DeskChange... changes) {
+        Desk other = atFork;
+        for (DeskChange change : changes) {
+            nowMicros += SECOND;
+            other = other.after(Revision.following(other.version(), nowMicros, "ops", nowMicros, change));
+        }
+        Desk picked = DeskCopies.pick(
+                DeskCopies.ofRouter(other, ledger.desk()), other.version().id(), 7, "ops", nowMicros);
+        List<DeskChange> slices = DeskChanges.slices(picked.whole());
+        IntStream.range(0, slices.size()).forEach(i -> apply(new DeskCommand.StageDesk(7, i, slices.get(i))));
+        apply(new DeskCommand.AdoptDesk(7, slices.size()));
+    }
+
     /** Goes on from a snapshot that holds no finished order. */
     void restart() {
         apply(new ShardCommand.Evict(ledger.version()));
@@ -314,11 +331,11 @@ final class Books {
                 ledger.version()));
     }
 
-    private void change(DeskChange change) {
+    void change(DeskChange change) {
         apply(new DeskCommand.Revise(new Revision(ledger.desk().revision() + 1, 0, "ops", nowMicros + SECOND, change)));
     }
 
-    private void apply(Command command) {
+    void apply(Command command) {
         nowMicros += SECOND;
         ledger.apply(command, nowMicros);
     }

@@ -1,6 +1,7 @@
 package io.crossvenue.lab.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossvenue.core.desk.Adjustment;
 import io.crossvenue.core.desk.DeskChange;
@@ -9,10 +10,13 @@ import io.crossvenue.core.desk.OwnRows;
 import io.crossvenue.core.desk.Payout;
 import io.crossvenue.core.desk.Retired;
 import io.crossvenue.core.money.Sizes;
+import io.crossvenue.core.position.Valuation;
 import io.crossvenue.router.ArchiveOptions;
+import io.crossvenue.router.call.Timing;
 import io.crossvenue.router.front.Front;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -47,10 +51,66 @@ class CutOffCopyTest {
         assertThat(books().retired().realizedMicros()).isEqualTo(-200_000_000);
     }
 
+    @Test
+    void aPickPutsBackWhatAFreedNameHadFoldedAway() {
+        change(new DeskChange.Adjust(List.of(adjustment("bought", 800, 2_500))));
+
+        dropACopyThatEndedTheContract();
+
+        assertThat(books().rows()).singleElement().returns(Sizes.of(801), Valuation::size);
+        assertThat(books().retired().cashMicros()).isZero();
+    }
+
+    @Test
+    void positionsThatAreNoLongerKeptAreRefusedUntilAnOperatorHasMendedThem() {
+        change(new DeskChange.Adjust(List.of(adjustment("bought", 800, 2_500))));
+        for (int upload = 0; upload < 44; upload++) { // More than a shard keeps.
+            String prefix = upload + "-";
+            change(new DeskChange.Adjust(IntStream.range(0, 500)
+                    .mapToObj(n -> new Adjustment(
+                            prefix + n,
+                            "ann",
+                            "C0",
+                            "alder",
+                            n % 2 == 0 ? 100 : -100,
+                            100,
+                            0,
+                            "n".repeat(300),
+                            "operator",
+                            0))
+                    .toList()));
+        }
+
+        dropACopyThatEndedTheContract();
+
+        assertThatThrownBy(this::books).hasMessageContainingAll("C0", "admin reopen --positions-checked");
+
+        change(new DeskChange.Adjust(List.of(adjustment("back", 800, 10_000))));
+        routers.ask(front -> front.positionsChecked("operator", Timing.NONE));
+
+        Valuation row = books().rows().get(0);
+        assertThat(row.size()).isEqualTo(Sizes.of(801));
+        assertThat(row.cashMicros() + books().retired().cashMicros()).isEqualTo(-200_250_000);
+    }
+
+    /** The picked copy has bought one more. */
+    private void dropACopyThatEndedTheContract() {
+        lose(new DeskChange.Adjust(List.of(adjustment("more", 1, 2_500))));
+        routers.runFor(10_000);
+        change(pays(10_000));
+        change(new DeskChange.Retire(List.of(new Retired("C0", 0))));
+        change(new DeskChange.FreeNames(List.of("C0")));
+        pickTheRoutersCopy();
+    }
+
     /** The vouch turns on the kill switch, so shard 0 has a revision of its own, and the router's copy is a fork. */
     private void loseForAWhile(DeskChange lost) {
         lose(lost);
         routers.runFor(3 * RETENTION_MILLIS);
+        pickTheRoutersCopy();
+    }
+
+    private void pickTheRoutersCopy() {
         routers.world.healAll();
         routers.runFor(10_000);
         List<OwnRows> copies = OwnRows.in(routers.ask(Front::confirmDesk));

@@ -279,6 +279,9 @@ public interface Front {
     /** Lets every shard trade after a long outage. It changes nothing where none waits. */
     CompletableFuture<?> reopen(String by, Timing timing);
 
+    /** Lets every shard go on whose positions a pick has left in doubt. It changes nothing on any other. */
+    CompletableFuture<?> positionsChecked(String by, Timing timing);
+
     CompletableFuture<ShardHealth> health(int shard);
 
     /** Every replica of every shard. One that this front has no link to is left out. */

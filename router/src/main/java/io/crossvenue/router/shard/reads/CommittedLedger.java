@@ -39,9 +39,10 @@ public final class CommittedLedger {
         return ledger.get().orders().byNumber(number);
     }
 
-    /** Of one trader, or of all if the name is empty. Throws a refusal while they are incomplete. */
+    /** Of one trader, or of all if the name is empty. Throws a refusal while they are incomplete or in doubt. */
     PositionView positions(String trader) {
         ledger.get().positions().requireComplete();
+        ledger.get().positions().afterPicks().requireNoDoubt();
         return ledger.get().positions().view(trader);
     }
 

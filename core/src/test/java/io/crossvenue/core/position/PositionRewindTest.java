@@ -1,0 +1,139 @@
+package io.crossvenue.core.position;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.crossvenue.core.desk.Contract;
+import io.crossvenue.core.desk.Desk;
+import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.Limits;
+import io.crossvenue.core.desk.Payout;
+import io.crossvenue.core.desk.Retired;
+import io.crossvenue.core.ledger.LedgerRules;
+import io.crossvenue.core.ledger.PositionCommand;
+import io.crossvenue.core.money.Sizes;
+import io.crossvenue.core.order.Listing;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.Outcome;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A pick drops a copy of the desk in which the contract had paid, retired and lost its name. */
+class PositionRewindTest {
+    private static final DeskChange OTHER_EDIT = new DeskChange.SetLimits("", Limits.DEFAULT);
+    private static final Listing NEXT_MARKET = new Listing("alder", "C", Outcome.YES);
+    private static final String NEW_NAME = "C.dropped-1";
+
+    private Books books = new Books();
+
+    @Test
+    void thePositionComesBackWholeThroughASnapshot() {
+        books.fill("alder", 100, 2_000, 4_000);
+        books.adjust("birch", -50, 5_000, 7);
+        TraderPosition held = books.position();
+        Desk fork = end();
+        books.restart();
+
+        books.pick(fork, OTHER_EDIT);
+
+        assertThat(books.position()).isEqualTo(held);
+        assertThat(books.retired()).isEqualTo(RetiredTotal.NONE);
+        assertThat(books.ledger.positions().afterPicks()).isEqualTo(AfterPicks.NONE);
+    }
+
+    @Test
+    void aLaterContractsFillsGetAnotherNameUnderWhichTheyAreCorrectedAndPaid() {
+        books.fill("alder", 100, 2_000);
+        books.list(new Listing("alder", "FIRST", Outcome.YES));
+        Desk fork = end();
+        books.list(NEXT_MARKET);
+        Order done = books.fill("alder", 30, 6_000);
+        Order resting = books.rest("alder", 5);
+
+        books.pick(fork, OTHER_EDIT);
+        books.restart();
+        books.bust(done, 0, 10);
+        books.fill(resting, 5, 6_000);
+
+        assertThat(books.position().size()).isEqualTo(Sizes.of(100));
+        assertThat(books.position().ordered().isEmpty()).isTrue();
+        assertThat(books.ledger.positions().of("ann", NEW_NAME).size()).isEqualTo(Sizes.of(25));
+        assertThat(books.ledger.alerts()).anyMatch(alert -> alert.text().contains("C as " + NEW_NAME));
+
+        books.change(new DeskChange.PutContracts(List.of(new Contract(NEW_NAME, "", List.of(NEXT_MARKET)))));
+        books.change(ending(NEW_NAME));
+        books.change(new DeskChange.FreeNames(List.of(NEW_NAME)));
+
+        assertThat(books.retired().realizedMicros()).isEqualTo(10_000_000);
+        assertThat(books.ledger.positions().afterPicks()).isEqualTo(AfterPicks.NONE);
+    }
+
+    @Test
+    void theyKeepTheNameIfThePickedCopyHasGivenItToTheSameMarket() {
+        books.fill("alder", 100, 2_000);
+        Desk fork = end();
+        books.list(NEXT_MARKET);
+        books.fill("alder", 30, 6_000);
+
+        books.pick(
+                fork,
+                ending("C"),
+                new DeskChange.FreeNames(List.of("C")),
+                new DeskChange.PutContracts(List.of(new Contract("C", "", List.of(NEXT_MARKET)))));
+
+        assertThat(books.position().size()).isEqualTo(Sizes.of(30));
+        assertThat(books.retired().realizedMicros()).isEqualTo(80_000_000);
+    }
+
+    @Test
+    void aNameThatWasFreedBeforeTheUpgradeIsInDoubtUntilAnOperatorHasCheckedIt() {
+        books = new Books(LedgerRules.FROM_0_6);
+        books.fill("alder", 100, 2_000);
+        Desk fork = end();
+        books.upgrade(LedgerRules.CURRENT);
+
+        books.pick(fork, OTHER_EDIT);
+        books.restart();
+
+        assertInDoubt("names of C,");
+
+        books.adjust("alder", 100, 10_000, 0);
+        books.apply(new PositionCommand.PositionsChecked("ops"));
+
+        books.ledger.positions().afterPicks().requireNoDoubt();
+        assertThat(books.position().size()).isEqualTo(Sizes.of(100));
+        assertThat(books.figures().cashMicros() + books.retired().cashMicros()).isEqualTo(-20_000_000);
+    }
+
+    @Test
+    void soIsOneThatTheBoundHasDropped() {
+        Desk fork = books.ledger.desk();
+        books.bury((int) (FreedPositions.BYTES_MAX / 500));
+        end();
+
+        assertThat(books.ledger.positions().bytes()).isLessThan(FreedPositions.BYTES_MAX);
+
+        books.pick(fork, OTHER_EDIT);
+
+        assertInDoubt("names of C,");
+    }
+
+    private void assertInDoubt(String names) {
+        assertThatThrownBy(() -> books.ledger.positions().afterPicks().requireNoDoubt())
+                .hasMessageContainingAll(names, "admin reopen --positions-checked");
+    }
+
+    /** Returns the desk from before. */
+    private Desk end() {
+        Desk before = books.ledger.desk();
+        books.change(ending("C"));
+        books.freeName();
+        return before;
+    }
+
+    private static DeskChange ending(String name) {
+        return new DeskChange.Together(List.of(
+                new DeskChange.Resolve(List.of(new Payout(name, Payout.ALL_VENUES, 10_000, false, 0))),
+                new DeskChange.Retire(List.of(new Retired(name, 0)))));
+    }
+}
