@@ -9,7 +9,7 @@ Each strict form is now [a marked test](tests-of-known-bugs.md).
 
 | Check | Verdict |
 |---|---|
-| `RandomRestoresTest`, once `RandomRepairsTest`: freed names | The old test held sizes and cash to be right after a name was freed. The new one skipped both. [They differ in 49 of 100 histories](bugs/pick-after-a-freed-name.md), always with an alert, which spoke only of costs. `DeskCopiesTest` has one such case, and checks its size. |
+| `RandomRestoresTest`, once `RandomRepairsTest`: freed names | The old test held sizes and cash to be right after a name was freed. The new one skipped both. [They differ in 49 of 100 histories](bugs/pick-after-a-freed-name.md), always with an alert, which spoke only of costs. `DeskCopiesTest` has one such case, and checks its size. That is now fixed, and both tests compare sizes and cash again. |
 | `EarlyWithdrawalsTest`: bursts | The new test began at 10 messages a second. At two, no child left, because the scripted venue never answers polls for corrections and their repeats took every message. Without those polls it passes, as do four and seven. At one, three and five, [a cancel left late](bugs/query-takes-a-cancels-message.md). That is fixed, and the mark is gone. Eight bursts, too short for any cancel to follow, must now send no child. |
 | `StreamGapTest`: a plain cursor | The marked test lost its mark by gaining 30 s between the backup and the restore. That is the new rule, and stays. The old form still fails, as the known issues say, so it is back with its mark. |
 

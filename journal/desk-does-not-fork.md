@@ -34,7 +34,7 @@ The pick is one more revision of the picked copy. The rows that only a dropped c
 ## Where the rule needed more
 
 - **Both copies' revocations can leave no operator.** If one copy replaced the only operator's key, the other has only the revoked one, and nobody could pick. The new key is then carried over. If each copy has revoked all of the other's operators, those of the shown or picked copy keep their keys.
-- **A shard that had the dropped copy has booked it.** `DeskRewind` takes its retirements and adjustments back to the fork. Two things cannot be exact: a freed name has no fills left, and an undone adjustment comes back as the latest trade. `admin copies` names those contracts before the pick, and that shard's alert does afterwards.
+- **A shard that had the dropped copy has booked it.** `DeskRewind` takes its retirements and adjustments back to the fork. A freed name's positions [are kept for that](bugs/pick-after-a-freed-name.md). An undone adjustment comes back as the latest trade, so its cost may not be exact. `admin copies` names those contracts before the pick, and that shard's alert does afterwards.
 - **A vouch usually forks.** It turns on the kill switch, which is a revision. If the router that was vouched for returns with more, an operator must pick, where 0.6.0 merged.
 
 We had expected that taking adjustments back in reverse order would be exact. It left a cost different or doubtful in 18 of 100 random seeds, and undos were the cause. An adjustment that is dropped together with its undo is now left alone.
@@ -43,4 +43,4 @@ We had expected that taking adjustments back in reverse order would be exact. It
 
 The code did not shrink as the plan had hoped. The merge's 1,086 lines went, but the pick, the comparison, their API and the rewind came in their place. What has gone is the guessing: no row of one copy is ever combined with another's.
 
-`RandomRestoresTest` forks 100 random histories at every other revision, and picks each copy in turn. A shard that had the picked copy must have exactly its books. The other must have its sizes, costs and cash, except in the contracts that were named.
+`RandomRestoresTest` forks 100 random histories at every other revision, and picks each copy in turn. A shard that had the picked copy must have exactly its books. The other must have its sizes and cash, and its costs except in the contracts that were named.

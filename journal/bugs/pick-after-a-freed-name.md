@@ -1,26 +1,25 @@
-# A pick after a freed name can leave sizes and cash wrong
+# A pick after a freed name left sizes and cash wrong
 
-**Found by** a model-run reader of changed checks, who put back a comparison that the tests of the deleted merge had made. **It is open.**
+**Found by** a model-run reader of changed checks, who put back a comparison that the tests of the deleted merge had made.
 
-**How it shows.** The desk has forked, and an operator drops a copy that had freed a retired contract's name. A shard that had that copy can then hold the wrong size in that contract, and show the wrong cash for its trader.
-In 100 random histories, cut at each of 59 revisions, sizes or cash differed at 194 cuts of 49 histories. `admin copies` and an alert name the contract each time, but they and the manual spoke only of its costs.
-The merge of 0.6.0 kept sizes and cash in these histories, except that it dropped and named an adjustment on a name that both copies had freed. Those cases are among the 194.
+**How it showed.** The desk had forked, and an operator dropped a copy that had freed a retired contract's name. A shard that had that copy could then hold the wrong size in that contract, and show the wrong cash for its trader.
+In 100 random histories, cut at each of 59 revisions, sizes or cash differed at 194 cuts of 49 histories.
 
-**Cause.** Freeing a name folds its positions into the traders' lasting totals, and [the rewind](../desk-does-not-fork.md) cannot take them out again. The picked copy's later adjustments are then booked on an empty position.
+**Cause.** Freeing a name dropped the positions that had been folded into the traders' lasting totals, so [the rewind](../desk-does-not-fork.md) could not take them out again. The picked copy's later adjustments were then booked on an empty position.
 
-**What was done.** The alert, `admin copies` and the manual now say that sizes and cash may be wrong too.
+**Fix.** `FreedPositions` keeps what leaves with a name: the positions, the booked adjustments and the desk's rows. At a pick, `PositionRewind` puts back each contract that the dropped copy freed, newest first, and takes it back to the fork like any other.
 
-## How far it goes
+## How far it went
 
-The marked test drops a copy whose only revision frees names. A throwaway program also compared sizes and cash after both picks of the 3,000 forks in `afterAnyForkEveryShardHasThePickedCopy`.
-It used the marked test's measure of cash, by which a paid position also differs if one shard has it in a lasting total and the other does not.
+The first test drops a copy whose only revision frees names. A throwaway program also compared sizes and cash after both picks of the 3,000 forks in `afterAnyForkEveryShardHasThePickedCopy`.
+It used that test's measure of cash, by which a paid position also differs if one shard has it in a lasting total and the other does not.
 
-| The dropped copy had freed | Picks | Differ today | With the prototype below |
+| The dropped copy had freed | Picks | Differed | With a prototype of the fix |
 |---|---|---|---|
 | Only names that had retired before the fork | 1,070 | 108 | 0 |
 | A name that it had also retired | 1,066 | 448 | 0 |
 | A name that it then listed again | 845 | 320 | 0 |
-| Every retired name, as in the marked test | 5,900 cuts | 194 | 0 |
+| Every retired name, as in that test | 5,900 cuts | 194 | 0 |
 
 These histories have adjustments but no fills, and the comparison left out costs.
 
@@ -30,27 +29,23 @@ These histories have adjustments but no fills, and the comparison left out costs
 |---|---|
 | Refuse a pick that cannot be exact | No pick need be left. Both copies had freed names in 827 of the 3,000 forks, and in 134 both picks differed. |
 | Let a freed name stand in both copies | Not built. The picked copy may still list the contract, with other results and adjustments. Ending it there combines two copies' rows, which is the merge again. |
-| Book the picked copy's adjustments again from the start | Not built. It might pass these tests, but only because they have no fills. |
-| **Keep what a freed name folded away, and let the rewind put it back** | Recommended. A prototype, which kept it in memory only, left no difference. |
+| Book the picked copy's adjustments again from the start | Not built. It would lose the fills. |
+| Put off the fold until history has dropped the freeing revision | Not built. The name can be listed again meanwhile, so the old rows must move aside all the same. And history counts revisions, which bounds no memory. |
+| **Keep what a freed name folded away, and let the rewind put it back** | Chosen. The desk's rows must be kept too, since the picked copy has none if it has also freed the name. A prototype without them differed at 875 cuts. |
 
-The prototype was about 50 lines. When it freed a name, it kept each trader's position, the booked adjustments, and the desk's rows for that name. At a pick, for each name that was freed after the fork, it did this:
+## The harder cases
 
-1. It took the kept positions out of the lasting totals, valued by the kept results.
-2. It put back the positions of the first contract that had the name, and took back their adjustments since the fork.
-3. It retired them again if the retirement came before the fork.
-4. It gave the rewound desk the kept rows from before the fork.
+- **The bound.** A backup of any age can be restored, so no age is safe. A shard keeps the newest 16 MiB, by an estimate of their heap that has not been measured. A position's older pages of trades are not kept.
+- **Storage.** The rows are in `PositionState`, with a hash of their own. They are kept from `LedgerRules.FROM_0_7` on, so earlier logs replay as before.
+- **Fills under a name that was listed again.** They are real, but of another market. They keep the name only if the picked copy has freed it too, and lists one of the same symbols under it. Otherwise they move to a name such as `RAIN.dropped-1`, which hashes to the same shard, so an operator can list it and give it a result. Later fills and busts of those orders follow them.
+- **A shard that learned of the freeing from a whole copy** knows only between which revisions it came. If the fork lies between them too, the dropped copy's history says how often each name was freed after it.
+- **Rows that are gone, or cannot be dated.** That is so beyond the bound, for a name freed before the upgrade, and where history is abridged or has dropped the fork. The shard refuses new orders and reads of positions until `admin reopen --positions-checked`. It refuses all of them, because every answer carries the lasting totals, and the rows that would name the traders are gone. Lifting the kill switch was rejected as the operator's word, since that follows every pick.
 
-The first try lacked step 4, and made the marked test worse: 875 cuts differed. `DeskRewind` reads those rows from the picked copy, which has none if it has freed the name too.
+`admin copies` no longer names freed contracts before a pick. Most now come back exactly, and only each shard knows what it still keeps.
 
-## What a fix still needs
+A contract that the picked copy has also freed ends by that copy's history. If that is abridged, the shard knows no more than any that catches up by a whole copy, and raises the same alert.
 
-The prototype was not committed, because it leaves these open:
+## Tests
 
-- **A bound.** There is no time after which no fork can drop a revision, since a backup of any age can be restored and vouched for. Keep the rows while the desk's history has the revision that freed them, count them in the ledger's bytes, and measure the heap. An older fork still needs the alert.
-- **Storage.** The rows belong in `PositionState` and its hash, under a new ledger rule, so that old logs replay as before. A name that was freed before that upgrade still needs the alert.
-- **Fills under a name that was listed again.** They belong to a contract that the picked copy never had, and must not join the earlier contract's position. The prototype would mix them, or drop them if the name was freed twice. Add fills to the random histories first.
-- **A shard that learned of the freeing from a whole copy.** The prototype dated its rows by the shard's own revision, and this case was not tried.
-
-## Test
-
-`RandomRestoresTest.norDoesItChangeAnySizeOrCash`, which is marked. The tests beside it hold sizes to be exact in every contract whose name was not freed.
+`RandomRestoresTest.norDoesItChangeAnySizeOrCash` has lost its mark. Its other picks now compare sizes and cash in every contract, through a snapshot and on a shard that had copied the desk whole. `everyFillStaysWithItsContract` adds fills and names that are listed again.
+`PositionRewindTest` has the single cases, and `CutOffCopyTest` the fix and the refusal's remedy on whole routers.
