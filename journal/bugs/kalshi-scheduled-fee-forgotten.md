@@ -23,3 +23,7 @@ A model-run tester found two more ways to miss a change that had 15 s of notice.
   To forget every reading was rejected, since series are read one at a time, four a second. Events are read 50 at a time.
 
 The tests are `KalshiFeedTest.aFeeWithFifteenSecondsOfNoticeCountsOnTimeThoughAReadFails` and the two after it. `pastChangesAreAskedForToo` checks `show_historical`.
+
+Another tester found that a read which is never answered still made the change late. It is given up after 5 s and repeated a second later, which is 18 s after the last list.
+The lists are now read every 8 s. To repeat a read that is merely slow was considered and not built, since lists could then come out of order. A hang and then a second failure can still make a change late.
+`aFeeWithFifteenSecondsOfNoticeCountsOnTimeThoughAReadHangs` failed before that.

@@ -310,6 +310,22 @@ class KalshiFeedTest implements FeedSession.Listener {
                 .allMatch(request -> request.contains("?show_historical=true "));
     }
 
+    /** The change is announced just after one read of the list, and the next read is never answered. */
+    @Test
+    void aFeeWithFifteenSecondsOfNoticeCountsOnTimeThoughAReadHangs() {
+        open();
+        long atMicros = world.wallMicros() + 13_000_000; // The list was read 2 s ago.
+        AtomicInteger reads = new AtomicInteger();
+        rewrite = answer -> answer.contains("series_fee_change_arr") && reads.incrementAndGet() == 1
+                ? ""
+                : listing(answer, "series_fee_change_arr", SERIES_DOUBLES, atMicros);
+
+        world.runFor(Duration.ofSeconds(13));
+
+        assertThat(reads).hasPositiveValue();
+        assertThat(terms.get(0).fee().taker().quadratic()).isEqualTo(140_000);
+    }
+
     /** The change is announced just after one read of the list, and the next read fails. */
     @Test
     void aFeeWithFifteenSecondsOfNoticeCountsOnTimeThoughAReadFails() {

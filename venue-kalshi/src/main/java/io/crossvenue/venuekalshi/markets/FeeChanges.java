@@ -16,8 +16,8 @@ final class FeeChanges {
     /** A change with this much notice counts on time. */
     static final long NOTICE_MICROS = 15_000_000;
 
-    /** It leaves time within that notice to repeat a read that fails. */
-    private static final long READ_EVERY_NS = 12_000 * Time.MILLIS;
+    /** It leaves time within that notice to repeat a read that fails, even one that is given up only after 5 s. */
+    private static final long READ_EVERY_NS = 8_000 * Time.MILLIS;
 
     private static final long FIRST_RETRY_NS = 1_000 * Time.MILLIS;
     private static final int PAGE = 1_000;
