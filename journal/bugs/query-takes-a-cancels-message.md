@@ -17,11 +17,14 @@ Here a query waits only while the cancels need its message. A new child must lea
 **Result.** None of the 84 bursts has a late cancel, where 21 had.
 
 **Cost.** At one message a second, a cancel can follow its child only after 880 ms. An order with less time left does not rest on that venue.
-The sum aims at the cancel's leaving by the expiry, and does not count the trip to the venue. Other cancels may still spend these messages, as [a mass cancel's do](short-quotes-outrun-their-cancels.md).
+The sum aims at the cancel's leaving by the expiry, and does not count the trip to the venue.
 
 **Tests.** `EarlyWithdrawalsTest.norAtTheLowestLimits` and `otherChildrenWaitForReservedCancelsAndThenLeave`.
 The first demanded a child of every burst, which nothing can give at one a second with 200 or 400 ms to live. For those eight bursts it now demands that no child is sent.
 Without the fix, three of the second's six cases have a late cancel.
 
-**Also seen, and not fixed.** The second test first gave its other children 20 s to leave, and one case missed that both with the fix and without it. At three messages a second, with seven children resting and no cancel reserved, queries took every message for over 15 s, and the last child left after 34 s.
-Which rule sends those queries was not traced. The test allows 60 s.
+**Also seen.** Queries took every message for over 15 s while children waited. That was [another bug](routine-queries-starve-children.md).
+
+**What the fix missed.** A model-run tester found that one ordinary cancel was enough to make a reserved one late. In random runs with a trader who cancels other orders, 1 of 17 cancels was late at one message a second, by 272 ms, and 2 of 81 at three.
+A cancel now leaves the reserved messages too, unless its own order expires within a second. So at such limits a trader's cancel can wait behind an expiry's.
+`norDoesAnotherOrdersCancelTakeAReservedOne` failed in all three cases before that.

@@ -13,8 +13,8 @@ final class LearnedLimit {
     /** A shard keeps one message for itself. However low its rate, it can save this much more to pass on. */
     private static final double SPARE_SEC = 0.15;
 
-    /** A shard that is short says so more often than this. */
-    private static final long NEED_LAPSES_NS = 150 * Time.MILLIS;
+    /** Longer than the rounds in which a waiting order asks again, or routine queries take the messages between two. */
+    private static final long NEED_LAPSES_NS = 300 * Time.MILLIS;
 
     /** The last leader may just have spent the rest. */
     private static final double START_SHARE = 0.5;

@@ -209,8 +209,43 @@ class EarlyWithdrawalsTest {
         List<Long> others = quote(4 * perSec, expiry + 3_600 * SECOND);
 
         assertThat(uncancelledAt(soon)).isZero();
-        uncancelledAt(soon + 60 * SECOND); // Queries about resting children take most of so low a limit.
+        uncancelledAt(soon + 20 * SECOND);
         assertThat(others).allMatch(number -> shard.order(number).free() == 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void routineQueriesTakeNoMessageThatAChildWaitsFor(int perSec) {
+        shard = withLimit(perSec);
+        pollsNoCorrections();
+        shard.waitMillis(2_000);
+        List<Long> orders = quote(12, expiry + 3_600 * SECOND);
+
+        uncancelledAt(shard.time.wallMicros() + 18 * SECOND / perSec);
+
+        assertThat(orders).allMatch(number -> shard.order(number).free() == 0);
+        shard.a.queried.clear();
+        shard.waitMillis(3_000);
+        assertThat(shard.a.queried).isNotEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 1", "2, 1", "3, 2"})
+    void norDoesAnotherOrdersCancelTakeAReservedOne(int perSec, int cancelled) {
+        shard = withLimit(perSec);
+        pollsNoCorrections();
+        shard.waitMillis(2_000);
+        long soon = shard.time.wallMicros() + 8 * SECOND;
+        List<Long> others = quote(cancelled, expiry + 3_600 * SECOND);
+        long quote = quote(1, soon).get(0);
+        uncancelledAt(soon - 150_000);
+        assertThat(shard.order(quote).free()).isZero();
+
+        others.forEach(shard::cancel);
+
+        assertThat(uncancelledAt(soon)).isZero();
+        uncancelledAt(soon + 3 * SECOND / 2);
+        assertThat(others).allMatch(number -> shard.order(number).isFinal());
     }
 
     /** A answers no poll for corrections, and at a low limit their repeats would take the children's messages. */
