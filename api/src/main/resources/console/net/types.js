@@ -55,7 +55,7 @@
  * @typedef {{venue: string, price: string, netPrice: string, size: number, own?: number}} Level
  * @typedef {{venue: string, state: string, halted: boolean, loggedOn: boolean, minSize: number}} Listing
  * @typedef {{bids: Level[], asks: Level[], listings?: Listing[]}} Book
- * @typedef {{name: string, title: string, state?: string, event?: string, closesAt?: string, results?: {venue: string, payout: string, by: string}[]}} Contract
+ * @typedef {{name: string, title: string, state?: string, event?: string, closesAt?: string, shard?: number, results?: {venue: string, payout: string, by: string}[]}} Contract
  * @typedef {{venue: string, price: string, size: number, why: string}} PassedOver
  * @typedef {{bestSingleVenue: {venue: string, size: number} | null, saving: string, comparedSize: number, passedOver: PassedOver[], waits?: PassedOver[], paidForSpeed?: string}} Comparison
  *

@@ -49,6 +49,7 @@ async function show(name, onChanged) {
         ["Title", contract.title || NONE],
         ["Event", contract.event ?? NONE],
         ["Closes", contract.closesAt ? deadline(contract.closesAt) : NONE],
+        ["Shard", String(contract.shard ?? NONE)],
       ]),
       table(RESULTS, results, "It has no result."),
       tag("div.contract-steps", ...steps.map((step) => button(step.verb, () => confirm(step), step.verb))),

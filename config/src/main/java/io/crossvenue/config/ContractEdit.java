@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param symbols by venue
  * @param outcomes by venue; a new listing without one is for YES
  * @param removed venues where it is no longer listed
+ * @param shard see {@link io.crossvenue.core.desk.ShardChooser}, which must then be given the contract
  * @param onlyThese the symbols are all that it has, so that with none it trades everywhere under its name
  */
 public record ContractEdit(
@@ -29,7 +30,8 @@ public record ContractEdit(
         Map<String, String> symbols,
         Map<String, Outcome> outcomes,
         Set<String> removed,
-        boolean onlyThese) {
+        boolean onlyThese,
+        @Nullable Integer shard) {
     /** The contract after the edit. {@code old} is null for a new one. */
     public Contract applyTo(@Nullable Contract old, Collection<String> venues) {
         Contract before = old != null ? old : new Contract(name, "", List.of());
@@ -62,6 +64,7 @@ public record ContractEdit(
         return before.with(Objects.requireNonNullElse(title, before.title()), List.copyOf(listings.values()))
                 .inEvent(Objects.requireNonNullElse(event, before.event()))
                 .closingAt(Objects.requireNonNullElse(closesAtMicros, before.closesAtMicros()))
+                .onShard(shard != null ? shard : before.shard())
                 .checked();
     }
 }

@@ -36,6 +36,7 @@ public record ContractEntry(String name, String title, Map<String, String> symbo
     private static Contract contract(String name, String title, Map<String, String> symbols, List<String> opposite) {
         Map<String, Outcome> outcomes = new LinkedHashMap<>();
         opposite.forEach(venue -> outcomes.put(venue, Outcome.NO));
-        return new ContractEdit(name, title, null, null, symbols, outcomes, Set.of(), true).applyTo(null, List.of());
+        return new ContractEdit(name, title, null, null, symbols, outcomes, Set.of(), true, null)
+                .applyTo(null, List.of());
     }
 }

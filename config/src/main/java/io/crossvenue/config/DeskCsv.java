@@ -42,10 +42,10 @@ public final class DeskCsv {
         return contracts(csv, venues, Desk.EMPTY);
     }
 
-    /** The columns are name, title, event, closesAt, one named for each venue with the symbol there, and opposite, which lists venues. */
+    /** The columns are name, title, event, closesAt, shard, one named for each venue with the symbol there, and opposite, which lists venues. */
     public static List<Contract> contracts(byte[] csv, Collection<String> venues, Desk desk) {
         List<String> columns = Stream.concat(
-                        Stream.of("name", "title", "event", "closesAt", "opposite"), venues.stream())
+                        Stream.of("name", "title", "event", "closesAt", "opposite", "shard"), venues.stream())
                 .toList();
         KnownNames names =
                 new KnownNames("name", () -> desk.contracts().stream().map(Contract::name));
@@ -122,8 +122,15 @@ public final class DeskCsv {
                                 ? outcomes(row, mentioned.isEmpty() ? venues : mentioned, venues)
                                 : Map.of(),
                         whole ? Set.of() : removed,
-                        whole)
+                        whole,
+                        venues.contains("shard") ? null : shard(text(row, "shard")))
                 .applyTo(old, venues);
+    }
+
+    /** An empty cell leaves the choice to the desk. */
+    private static @Nullable Integer shard(String cell) {
+        Refusal.require(cell.matches("[0-9]{0,4}"), "shard must be a shard's number, not '" + cell + "'");
+        return cell.isEmpty() ? null : Integer.valueOf(cell);
     }
 
     private static Long closingTime(String cell) {

@@ -5,6 +5,8 @@ import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Revision;
+import io.crossvenue.core.desk.ShardChooser;
+import io.crossvenue.core.desk.Shards;
 import io.crossvenue.core.desk.Trader;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.router.Codec;
@@ -57,6 +59,7 @@ final class FirstDesk {
                     "the list of traders, to which init adds '" + OPERATOR + "',",
                     traders.stream().map(Trader::name));
             Desk.EMPTY.after(new Revision(1, 0, "", 0, desk));
+            contracts.forEach(contract -> ShardChooser.requireOpen(new Shards(file.shards(), Desk.EMPTY), contract));
         } catch (Refusal e) {
             throw new IllegalArgumentException("the contracts and traders do not fit together: " + e.detail(), e);
         }

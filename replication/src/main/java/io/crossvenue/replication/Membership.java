@@ -12,11 +12,15 @@ import java.util.stream.IntStream;
  * The routers in the configuration, and which of them this one is.
  *
  * @param routers each router's peer address, by router number
+ * @param shards how many the cluster was made with. The {@link Placement} has those that were added.
  * @param replicas how many routers held each shard when the cluster was made
  * @param founders how many of the routers it was made with. The others were added later.
  */
 public record Membership(int self, List<Address> routers, int shards, int replicas, int founders) {
     public static final int ROUTERS_MAX = 64;
+
+    /** No shard can be added to so many. */
+    public static final int GROWN_SHARDS_MAX = 64;
 
     public Membership {
         routers = List.copyOf(routers);

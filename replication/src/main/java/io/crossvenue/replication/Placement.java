@@ -98,8 +98,14 @@ public record Placement(Lineage lineage, List<Member> routers, List<ShardPlaceme
         return Math.max(version() + 1, wallMicros / 1_000);
     }
 
+    /** A router can hear of an added shard before it has the placement that adds it. Such a shard has no routers. */
     public ShardPlacement shard(int shard) {
-        return shards.get(shard);
+        return shard < shards.size() ? shards.get(shard) : ShardPlacement.NOWHERE;
+    }
+
+    /** How many shards the cluster was made with. */
+    public int foundingShards() {
+        return (int) shards.stream().filter(shard -> shard.added() == null).count();
     }
 
     public List<Integer> replicasOf(int shard) {
@@ -128,6 +134,14 @@ public record Placement(Lineage lineage, List<Member> routers, List<ShardPlaceme
                 .flatMap(List::stream)
                 .distinct()
                 .toList();
+    }
+
+    /** This placement, which was made from the one with its version, under a version of its own. */
+    public Placement decidedIn(long version) {
+        return new Placement(
+                lineage.then(version),
+                routers,
+                shards.stream().map(shard -> shard.decidedIn(version)).toList());
     }
 
     public boolean isMoving() {

@@ -25,9 +25,12 @@ public record ShardPlacement(
      *
      * @param version of the placement that added it
      * @param reserved it gets only the contracts that name it
-     * @param open it can take contracts
+     * @param founded each of its replicas has had a log. Until then it holds nothing, and an empty folder is no loss.
      */
-    public record Added(long version, boolean reserved, boolean open) {}
+    public record Added(long version, boolean reserved, boolean founded) {}
+
+    /** Of a shard that the placement does not have. */
+    static final ShardPlacement NOWHERE = new ShardPlacement(0, List.of(), List.of(), List.of(), -1);
 
     public ShardPlacement(
             long epoch, List<Integer> routers, List<Integer> joining, List<Integer> goal, int firstChoice) {
@@ -38,8 +41,37 @@ public record ShardPlacement(
         return new ShardPlacement(0, routers, List.of(), routers, routers.get(0));
     }
 
+    /** A new shard, whose first router should lead. The placement that is decided gives it its epoch. */
+    public static ShardPlacement toFound(List<Integer> routers, boolean reserved) {
+        List<Integer> all = List.copyOf(routers);
+        return new ShardPlacement(0, all, all, all, all.get(0), new Added(0, reserved, false));
+    }
+
+    /** A new shard takes the version as its epoch, so that it is never mistaken for one that a restore has forgotten. */
+    public ShardPlacement decidedIn(long version) {
+        return added == null || added.version() > 0
+                ? this
+                : new ShardPlacement(
+                        version, routers, joining, goal, firstChoice, new Added(version, added.reserved(), false));
+    }
+
+    /** Its newcomers have all been seen to vote. */
+    public ShardPlacement joined() {
+        return new ShardPlacement(
+                epoch,
+                routers,
+                List.of(),
+                goal,
+                firstChoice,
+                added == null ? null : new Added(added.version(), added.reserved(), true));
+    }
+
     public ShardPlacement with(@Nullable Added other) {
         return new ShardPlacement(epoch, routers, joining, goal, firstChoice, other);
+    }
+
+    public boolean isFounding() {
+        return added != null && !added.founded();
     }
 
     public boolean isMoving() {

@@ -88,8 +88,7 @@ final class TradingSession implements Front.StreamListener {
         Cursor from = checkpoints.from();
 
         Answers answers = new Answers(tasks.session(), Long.toUnsignedString(connection, Character.MAX_RADIX));
-        ReportedOrders reportedOrders = new ReportedOrders(
-                order -> front.readsOwnReplica(front.shardOf(order.key().contract())));
+        ReportedOrders reportedOrders = new ReportedOrders(order -> front.readsOwnReplica(front.shardOf(order)));
         dropCopy = trader.role() == Role.AUDITOR;
         Reporter reporter = new Reporter(tasks.session(), answers, reportedOrders, from, front::shardOf, dropCopy);
         turns = new StreamTurns(tasks, reporter.unsent(), new StreamBacklog(connections.unreadOrders, trader.name()));

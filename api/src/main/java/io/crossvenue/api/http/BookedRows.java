@@ -18,12 +18,12 @@ final class BookedRows implements ExportRows {
 
     private final Cursor after;
     private final Cursor through;
-    private final ToIntFunction<String> shardOf;
+    private final ToIntFunction<Order> shardOf;
 
     /** The last order that is met may hold the first row, so all are held back. */
     private final BookingSorter sorter = new BookingSorter(CHARS_IN_MEMORY);
 
-    BookedRows(Cursor after, Cursor through, ToIntFunction<String> shardOf) {
+    BookedRows(Cursor after, Cursor through, ToIntFunction<Order> shardOf) {
         this.after = after;
         this.through = through;
         this.shardOf = shardOf;
@@ -32,7 +32,7 @@ final class BookedRows implements ExportRows {
     @Override
     public String add(List<Order> orders) throws IOException {
         for (Order order : orders) {
-            int shard = shardOf.applyAsInt(order.key().contract());
+            int shard = shardOf.applyAsInt(order);
             Map<BookingSorter.Place, StringBuilder> bookings = new HashMap<>();
             FillRows.append(
                     trade -> bookings.computeIfAbsent(

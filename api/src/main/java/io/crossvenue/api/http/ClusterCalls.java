@@ -37,7 +37,10 @@ final class ClusterCalls {
 
     CompletableFuture<HttpAnswer> health(HttpCall call) {
         return ShardReports.ask(
-                        apiThread, IntStream.range(0, local.shards()).boxed().toList())
+                        apiThread,
+                        IntStream.range(0, apiThread.front().shards().count())
+                                .boxed()
+                                .toList())
                 .thenApply(reports -> checked(call, reports))
                 .thenApply(reports -> HttpAnswer.ok(apiThread.front(), (out, front) -> {
                     out.textIfAny("deskFork", StatusCalls.deskFork(front))
@@ -84,7 +87,11 @@ final class ClusterCalls {
                 .thenApplyAsync(
                         progress -> {
                             Refusal.require(
-                                    IntStream.range(0, local.shards())
+                                    IntStream.range(
+                                                    0,
+                                                    progress.placement()
+                                                            .shards()
+                                                            .size())
                                             .anyMatch(shard -> progress.placement()
                                                     .peersOf(shard, local.id())
                                                     .contains(to)),

@@ -44,8 +44,8 @@ final class ContractEndCalls {
 
     private CompletableFuture<HttpAnswer> changeResults(HttpCall call, String name, DeskChange change) {
         return editor.change(call, change)
-                .thenApply(desk ->
-                        HttpAnswer.ok(DeskEditor.contract(desk, name), DeskJson.contract(desk, front.clockMicros())));
+                .thenApply(desk -> HttpAnswer.ok(
+                        DeskEditor.contract(desk, name), DeskJson.contract(front.shards(), front.clockMicros())));
     }
 
     CompletableFuture<HttpAnswer> retire(HttpCall call) {

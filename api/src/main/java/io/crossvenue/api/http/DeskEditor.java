@@ -8,6 +8,7 @@ import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Revision;
+import io.crossvenue.core.desk.Shards;
 import io.crossvenue.router.front.Front;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -46,6 +47,10 @@ final class DeskEditor {
 
     Desk desk() {
         return front.desk();
+    }
+
+    Shards shards() {
+        return front.shards();
     }
 
     /** Asks the shards about those of the contracts whose listings differ from the desk's. */

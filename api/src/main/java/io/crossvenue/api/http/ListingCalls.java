@@ -10,6 +10,8 @@ import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.ListingTerms;
+import io.crossvenue.core.desk.ShardChooser;
+import io.crossvenue.core.desk.Shards;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.order.Listing;
 import io.crossvenue.core.venue.Guarantees;
@@ -35,24 +37,30 @@ final class ListingCalls {
 
     /** If the body has listings, they are all that the contract has. */
     CompletableFuture<HttpAnswer> putContract(HttpCall call) {
-        JsonFields body = call.body("title", "event", "closesAt", "listings");
+        JsonFields body = call.body("title", "event", "closesAt", "listings", "shard");
         return edit(call, DeskJson.contractEdit(call.path("contract"), body, body.has("listings")));
     }
 
     /** Listings on venues that the body does not name stay. */
     CompletableFuture<HttpAnswer> patchContract(HttpCall call) {
-        JsonFields body = call.body("title", "event", "closesAt", "listings", "removeVenues");
+        JsonFields body = call.body("title", "event", "closesAt", "listings", "removeVenues", "shard");
         return edit(call, DeskJson.contractEdit(call.path("contract"), body, false));
     }
 
     private CompletableFuture<HttpAnswer> edit(HttpCall call, ContractEdit edit) {
-        Desk basis = editor.desk();
-        Contract contract = edit.applyTo(basis.contract(edit.name()), venueNames(basis));
+        Shards shards = editor.shards();
+        Desk basis = shards.desk();
+        Contract edited = edit.applyTo(basis.contract(edit.name()), venueNames(basis));
+        return call.offLoop(() -> ShardChooser.place(shards, List.of(edited)).get(0))
+                .thenCompose(contract -> save(call, basis, contract));
+    }
+
+    private CompletableFuture<HttpAnswer> save(HttpCall call, Desk basis, Contract contract) {
         return editor.checkListings(basis, List.of(contract))
                 .thenCompose(checked -> editor.amend(call, basis, new DeskChange.PutContracts(List.of(contract))))
                 .thenCompose(desk -> symbols.warnings(contract.name()))
                 .thenApply(warnings -> HttpAnswer.ok(contract, (out, saved) -> {
-                    DeskJson.contract(out, saved, editor.desk(), clockMicros.getAsLong());
+                    DeskJson.contract(out, saved, editor.shards(), clockMicros.getAsLong());
                     if (!warnings.isEmpty()) {
                         out.texts("warnings", warnings);
                     }
@@ -87,15 +95,16 @@ final class ListingCalls {
         }
         Contract changed = change.apply(old, listing);
         return editor.amend(call, basis, new DeskChange.PutContracts(List.of(changed)))
-                .thenApply(desk -> HttpAnswer.ok(changed, DeskJson.contract(desk, clockMicros.getAsLong())));
+                .thenApply(desk -> HttpAnswer.ok(changed, DeskJson.contract(editor.shards(), clockMicros.getAsLong())));
     }
 
     CompletableFuture<HttpAnswer> upload(HttpCall call) {
-        Desk basis = editor.desk();
+        Shards shards = editor.shards();
+        Desk basis = shards.desk();
         return new Upload<Contract>(
                         editor, call, DeskChange.PutContracts::new, (desk, row) -> desk.contract(row.name()))
                 .save(
-                        csv -> DeskCsv.contracts(csv, venueNames(basis), basis),
+                        csv -> ShardChooser.place(shards, DeskCsv.contracts(csv, venueNames(basis), basis)),
                         (desk, row) -> row.equals(desk.contract(row.name())),
                         rows -> SymbolMoves.stages(basis, rows),
                         rows -> editor.checkListings(basis, rows));

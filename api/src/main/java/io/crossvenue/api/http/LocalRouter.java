@@ -24,7 +24,8 @@ public interface LocalRouter {
 
     int id();
 
-    int shards();
+    /** Throws a {@link io.crossvenue.core.Refusal} if, by this router's file, a venue has too few sessions for so many shards. */
+    default void requireSessions(int shards) {}
 
     /** The base URL of every router, this one included, by id. */
     Map<Integer, String> urls();

@@ -7,6 +7,7 @@ import io.crossvenue.api.json.MarketJson;
 import io.crossvenue.api.json.OrderJson;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Desk;
+import io.crossvenue.core.desk.Shards;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
@@ -50,7 +51,7 @@ final class MarketCalls {
     }
 
     CompletableFuture<HttpAnswer> contract(HttpCall call) {
-        return HttpAnswer.ok(named(call), DeskJson.contract(front.desk(), front.clockMicros()))
+        return HttpAnswer.ok(named(call), DeskJson.contract(front.shards(), front.clockMicros()))
                 .now();
     }
 
@@ -71,7 +72,9 @@ final class MarketCalls {
             return HttpAnswer.ok(
                     NamedPage.of(found.stream(), search::key, query.text("cursor"), query.limit(MATCHES)),
                     (out, page) -> page.write(
-                            out.number("total", found.size()), "contracts", DeskJson.contract(desk, nowMicros)));
+                            out.number("total", found.size()),
+                            "contracts",
+                            DeskJson.contract(new Shards(front.shards().founding(), desk), nowMicros)));
         });
     }
 

@@ -27,6 +27,9 @@ import org.slf4j.LoggerFactory;
 final class PlacementCalls {
     private static final Logger LOG = LoggerFactory.getLogger(PlacementCalls.class);
 
+    private static final String OPENING =
+            "every venue to list its children. If a venue stays away, go on without it: crossvenue admin waive NAME --nothing-restored";
+
     private final ApiThread apiThread;
     private final LocalRouter local;
 
@@ -40,7 +43,7 @@ final class PlacementCalls {
     }
 
     CompletableFuture<HttpAnswer> change(HttpCall call) {
-        UnaryOperator<Placement> command = command(call.body("add", "move", "retire", "replicas", "zones"));
+        UnaryOperator<Placement> command = command(call.body("add", "move", "retire", "replicas", "zones", "shards"));
         LOG.info("Operator {} asks for a change to the placement", call.trader().name());
         return local.changePlacement(unlessOvertaken(call.timing(), command))
                 .handleAsync(
@@ -79,11 +82,11 @@ final class PlacementCalls {
 
     private UnaryOperator<Placement> command(JsonFields body) {
         Refusal.require(
-                Stream.of("add", "move", "retire", "replicas", "zones")
+                Stream.of("add", "move", "retire", "replicas", "zones", "shards")
                                 .filter(body::has)
                                 .count()
                         == 1,
-                "give one of add, move, retire, replicas and zones");
+                "give one of add, move, retire, replicas, zones and shards");
         if (body.has("add")) {
             SortedMap<Integer, Placement.Member> added = new TreeMap<>();
             body.objects("add", List.of("id", "peer", "http", "zone"))
@@ -98,6 +101,13 @@ final class PlacementCalls {
         } else if (body.has("retire")) {
             int router = body.count("retire");
             return placement -> PlacementPlanner.retire(placement, router);
+        } else if (body.has("shards")) {
+            JsonFields shards = body.object("shards", List.of("total", "reserved"));
+            int total = shards.count("total");
+            boolean reserved = shards.has("reserved") && shards.flag("reserved");
+            Refusal.require(total >= 1, "total must be at least 1");
+            local.requireSessions(total);
+            return placement -> PlacementPlanner.addShards(placement, total, reserved, local::hears);
         } else if (body.has("zones")) {
             List<String> zones = body.objects("zones", List.of("zone")).stream()
                     .map(PlacementCalls::zone)
@@ -127,8 +137,11 @@ final class PlacementCalls {
 
     private void write(JsonOut out, Progress progress) {
         Placement placement = progress.placement();
+        int open = apiThread.front().shards().count();
         out.number("version", placement.version())
-                .flag("moving", placement.isMoving())
+                .flag(
+                        "moving",
+                        placement.isMoving() || open < placement.shards().size())
                 .list(
                         "routers",
                         numbers(placement.routers().size()),
@@ -144,11 +157,16 @@ final class PlacementCalls {
                                                 .toList()))
                 .list("shards", numbers(placement.shards().size()), (one, number) -> {
                     ShardPlacement shard = placement.shard(number);
+                    String waitingFor = progress.waitingFor().get(number);
                     one.number("shard", number)
                             .numbers("routers", shard.routers())
                             .numbers("goal", shard.goal())
                             .number("firstChoice", shard.firstChoice())
-                            .text("waitingFor", progress.waitingFor().get(number));
+                            .text("waitingFor", waitingFor.isEmpty() && number >= open ? OPENING : waitingFor)
+                            .flag("open", number < open)
+                            .flag(
+                                    "reserved",
+                                    shard.added() != null && shard.added().reserved());
                 });
     }
 

@@ -177,7 +177,8 @@ final class Routes {
                         Access.OPERATOR,
                         capacity.reports(),
                         0,
-                        call -> new ExecutionReportCall(apiThread.front(), call).answer(local.shards())));
+                        call -> new ExecutionReportCall(apiThread.front(), call)
+                                .answer(apiThread.front().shards().count())));
         operator(POST, "/orders/:orderId/resume", "resumeOrder", bare(orders::resume));
         operator(POST, "/children/:childId/settlement", "settleChild", orders::settleByHand);
     }

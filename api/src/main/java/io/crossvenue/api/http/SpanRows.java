@@ -11,7 +11,7 @@ import java.util.function.ToIntFunction;
 final class SpanRows implements ExportRows {
     private final long fromMicros;
     private final long toMicros;
-    private final ToIntFunction<String> shardOf;
+    private final ToIntFunction<Order> shardOf;
 
     /** An order that finishes during the desk's export is met twice. This has its version at the first meeting. */
     private final Map<String, Long> metOpen = new HashMap<>();
@@ -22,7 +22,7 @@ final class SpanRows implements ExportRows {
      */
     private final OrdersMet metFinal = new OrdersMet();
 
-    SpanRows(long fromMicros, long toMicros, ToIntFunction<String> shardOf) {
+    SpanRows(long fromMicros, long toMicros, ToIntFunction<Order> shardOf) {
         this.fromMicros = fromMicros;
         this.toMicros = toMicros;
         this.shardOf = shardOf;
@@ -49,7 +49,7 @@ final class SpanRows implements ExportRows {
     private boolean metBefore(Order order) {
         return order.isFinal()
                 && !(order.fills().isEmpty() && order.corrections().isEmpty())
-                && !metFinal.add(shardOf.applyAsInt(order.key().contract()), order.number())
+                && !metFinal.add(shardOf.applyAsInt(order), order.number())
                 && order.end() != null;
     }
 }

@@ -1,7 +1,6 @@
 package io.crossvenue.api.http;
 
 import io.crossvenue.core.order.Order;
-import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.core.order.RemovedTrades;
 import io.crossvenue.core.position.Stakes;
 import io.crossvenue.core.position.Statement;
@@ -13,6 +12,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +24,7 @@ public final class StatementReader {
     private static final int PAGE = 250;
 
     private final String trader;
-    private final int shards;
+    private final ToIntFunction<Order> shardOf;
     private final SpanStart start;
     private final Statement statement;
     private final OrdersMet met = new OrdersMet();
@@ -67,15 +67,15 @@ public final class StatementReader {
     private StatementReader(Front front, String trader, Span span, List<Stakes> stakes) {
 
         this.trader = trader;
-        shards = stakes.size();
+        shardOf = front::shardOf;
         start = new SpanStart(span.fromMicros);
-        statement = new Statement(span.fromMicros, span.toMicros, stakes);
+        statement = new Statement(span.fromMicros, span.toMicros, stakes, shardOf);
         allOrders = new OrderList(at -> front.orders(trader, false, at, PAGE), Cursor.START, null);
         if (span.upgraded) {
             readAll();
         } else if (stakes.stream().anyMatch(shard -> !shard.all().isEmpty())) {
-            List<Long> after = new ArrayList<>(Collections.nCopies(shards, 0L));
-            span.firsts.forEach(first -> after.set(shardOf(first), first.version() - 1));
+            List<Long> after = new ArrayList<>(Collections.nCopies(stakes.size(), 0L));
+            span.firsts.forEach(first -> after.set(shardOf.applyAsInt(first), first.version() - 1));
             // An open order that finishes meanwhile is then still ahead, among the finished.
             list = new OrderList(
                     at -> front.orders(trader, true, at, PAGE),
@@ -114,7 +114,7 @@ public final class StatementReader {
 
     public void add(List<Order> orders) {
         for (Order order : orders) {
-            if (met.add(shardOf(order), order.number())) {
+            if (met.add(shardOf.applyAsInt(order), order.number())) {
                 statement.add(order);
             } else {
                 statement.addAgain(order);
@@ -132,9 +132,5 @@ public final class StatementReader {
     private void readAll() {
         readsAll = true;
         list = allOrders;
-    }
-
-    private int shardOf(Order order) {
-        return OrderIds.shardOfContract(order.key().contract(), shards);
     }
 }

@@ -92,6 +92,8 @@ public final class ChangeSummary {
         } else if (change instanceof DeskChange.Forked fork) {
             return "found the copies "
                     + fork.copies().stream().map(DeskVersion::id).toList();
+        } else if (change instanceof DeskChange.OpenShard open) {
+            return "opened shard " + open.shard().shard() + (open.shard().reserved() ? " (reserved)" : "");
         } else if (change instanceof DeskChange.Picked pick) {
             return "picked copy " + pick.copy() + " of the forked desk";
         }

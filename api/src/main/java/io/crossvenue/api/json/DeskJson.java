@@ -12,6 +12,7 @@ import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.desk.ListingTerms;
 import io.crossvenue.core.desk.Payout;
 import io.crossvenue.core.desk.Resolution;
+import io.crossvenue.core.desk.Shards;
 import io.crossvenue.core.desk.Trader;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.money.Dollars;
@@ -67,7 +68,8 @@ public final class DeskJson {
                 symbols,
                 outcomes,
                 body.has("removeVenues") ? new LinkedHashSet<>(body.texts("removeVenues")) : Set.of(),
-                onlyThese);
+                onlyThese,
+                body.has("shard") ? body.count("shard") : null);
     }
 
     /** The taker's formula is one part, and so is the maker's. */
@@ -116,16 +118,18 @@ public final class DeskJson {
         out.list("kills", kills, (one, kill) -> one.word("scope", kill.scope()).textIfAny("name", kill.name()));
     }
 
-    public static JsonOut.Shape<Contract> contract(Desk desk, long wallMicros) {
-        return (out, contract) -> contract(out, contract, desk, wallMicros);
+    public static JsonOut.Shape<Contract> contract(Shards shards, long wallMicros) {
+        return (out, contract) -> contract(out, contract, shards, wallMicros);
     }
 
-    public static void contract(JsonOut out, Contract contract, Desk desk, long wallMicros) {
+    public static void contract(JsonOut out, Contract contract, Shards shards, long wallMicros) {
+        Desk desk = shards.desk();
         out.text("name", contract.name())
                 .text("title", contract.title())
                 .word("state", ContractState.of(desk, contract, wallMicros))
                 .textIfAny("event", contract.event())
                 .time("closesAt", contract.closesAtMicros())
+                .number("shard", shards.of(contract))
                 .list(
                         "listings",
                         contract.listings(),

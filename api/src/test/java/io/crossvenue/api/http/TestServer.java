@@ -163,11 +163,6 @@ final class TestServer implements LocalRouter, AutoCloseable {
     }
 
     @Override
-    public int shards() {
-        return 1;
-    }
-
-    @Override
     public Map<Integer, String> urls() {
         return Map.of(1, PEER);
     }

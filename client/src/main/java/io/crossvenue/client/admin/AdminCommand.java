@@ -47,6 +47,7 @@ import picocli.CommandLine.Command;
             TraderCommands.RevokeKey.class,
             PlacementCommands.Show.class,
             PlacementCommands.Add.class,
+            PlacementCommands.AddShard.class,
             PlacementCommands.Move.class,
             PlacementCommands.Retire.class,
             PlacementCommands.Replicas.class,

@@ -159,10 +159,19 @@ final class ListingCommands {
         @Option(names = "--everywhere", description = "Remove all of its symbols: it trades everywhere under its name.")
         boolean everywhere;
 
+        @Option(
+                names = "--shard",
+                paramLabel = "N",
+                description = "The shard of a new contract, for good. Default: the unreserved one with the fewest.")
+        @Nullable
+        Integer shard;
+
         @Override
         protected void run(ApiClient api) throws IOException, InterruptedException {
-            ObjectNode described =
-                    body().put("title", title).put("event", event).put("closesAt", closesAt);
+            ObjectNode described = body().put("title", title)
+                    .put("event", event)
+                    .put("closesAt", closesAt)
+                    .put("shard", shard);
             ArrayNode listings = described.putArray("listings");
             same.forEach((venue, symbol) -> listings.add(listing(venue, symbol, "yes")));
             opposite.forEach((venue, symbol) -> listings.add(listing(venue, symbol, "no")));
@@ -173,7 +182,7 @@ final class ListingCommands {
                 described.putPOJO("removeVenues", removed);
             }
             show(api.call(everywhere ? "PUT" : "PATCH", admin("contracts", contract), described), (out, saved) -> {
-                out.table(List.of(saved), "name title listings state event closesAt");
+                out.table(List.of(saved), "name title listings state event closesAt shard");
                 saved.path("warnings").forEach(warning -> err().println("crossvenue: warning: " + warning.asText()));
             });
         }

@@ -11,11 +11,12 @@ import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** Adding and retiring routers, and moving replicas. The cluster carries each change out, and the command only watches. */
+/** Adding shards, adding and retiring routers, and moving replicas. The cluster carries each change out, and the command only watches. */
 final class PlacementCommands {
     private static final long POLL_MILLIS = 250;
 
@@ -31,11 +32,11 @@ final class PlacementCommands {
 
     /** Asks for a change, and prints its progress until every shard is at rest. */
     abstract static class Change extends OperatorCommand {
-        abstract ObjectNode request();
+        abstract ObjectNode request(ApiClient api) throws IOException, InterruptedException;
 
         @Override
         protected final void run(ApiClient api) throws IOException, InterruptedException {
-            JsonNode placement = api.call("POST", admin("placement"), request());
+            JsonNode placement = api.call("POST", admin("placement"), request(api));
             Set<JsonNode> told = new HashSet<>();
             while (placement.path("moving").asBoolean()) {
                 for (JsonNode shard : placement.path("shards")) {
@@ -74,7 +75,7 @@ final class PlacementCommands {
     @Command(name = "zones", description = "Take the routers' zones from the file, and spread each shard over them.")
     static final class SetZones extends FromFile {
         @Override
-        ObjectNode request() {
+        ObjectNode request(ApiClient api) {
             ObjectNode request = body();
             ArrayNode zones = request.putArray("zones");
             RouterConfig.read(file)
@@ -92,7 +93,7 @@ final class PlacementCommands {
         List<Integer> routers = List.of();
 
         @Override
-        ObjectNode request() {
+        ObjectNode request(ApiClient api) {
             RouterConfig config = RouterConfig.read(file);
             ObjectNode request = body();
             ArrayNode added = request.putArray("add");
@@ -118,7 +119,7 @@ final class PlacementCommands {
         int to;
 
         @Override
-        ObjectNode request() {
+        ObjectNode request(ApiClient api) {
             return body().set(
                             "move", body().put("shard", shard).put("from", from).put("to", to));
         }
@@ -130,7 +131,7 @@ final class PlacementCommands {
         int router;
 
         @Override
-        ObjectNode request() {
+        ObjectNode request(ApiClient api) {
             return body().put("retire", router);
         }
 
@@ -148,13 +149,43 @@ final class PlacementCommands {
         int replicas;
 
         @Override
-        ObjectNode request() {
+        ObjectNode request(ApiClient api) {
             return body().put("replicas", replicas);
         }
     }
 
+    @Command(
+            name = "add-shard",
+            description = "Add a shard while the desk trades. It returns once the shard can take contracts.")
+    static final class AddShard extends Change {
+
+        @Option(names = "--reserved", description = "Give it only the contracts that name it.")
+        boolean reserved;
+
+        @Option(
+                names = "--to",
+                paramLabel = "N",
+                description = "Add as many as make N shards in all. A repeat then adds none.")
+        @Nullable
+        Integer total;
+
+        /** A shard that is still being added counts as the one that is asked for, so that a second attempt adds no other. */
+        @Override
+        ObjectNode request(ApiClient api) throws IOException, InterruptedException {
+            long wanted = total != null
+                    ? total
+                    : 1
+                            + api.get(admin("placement"))
+                                    .path("shards")
+                                    .valueStream()
+                                    .filter(shard -> shard.path("open").asBoolean())
+                                    .count();
+            return body().set("shards", body().put("total", wanted).put("reserved", reserved));
+        }
+    }
+
     private static void tables(Printer out, JsonNode placement) {
-        out.table(placement.path("shards"), "shard routers goal firstChoice waitingFor")
+        out.table(placement.path("shards"), "shard routers goal firstChoice waitingFor reserved")
                 .section("Routers", placement.path("routers"), "router=id zone? shards retired");
     }
 }

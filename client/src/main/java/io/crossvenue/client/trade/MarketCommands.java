@@ -117,7 +117,7 @@ public final class MarketCommands {
                             + "&state=" + ApiClient.escape(state) + "&event=" + ApiClient.escape(event) + "&cursor="
                             + ApiClient.escape(cursor)),
                     (out, found) -> out.table(
-                                    found.path("contracts"), "name title listings state event closesAt results")
+                                    found.path("contracts"), "name title listings state event closesAt results shard")
                             .gap()
                             .line(found, "{total} match.")
                             .nextPage(found));

@@ -53,6 +53,7 @@ public record Contract(
         }
         Refusal.require(
                 title.length() <= TITLE_LENGTH_MAX, "title may have at most " + TITLE_LENGTH_MAX + " characters");
+        Refusal.require(shard == null || shard >= 0, "shard must be 0 or more");
         Set<String> venues = new HashSet<>();
         for (Listing listing : listings) {
             Names.checkSymbol(listing.symbol());
@@ -78,6 +79,10 @@ public record Contract(
 
     public Contract closingAt(long micros) {
         return new Contract(name, title, listings, terms, event, micros, confirmed, shard);
+    }
+
+    public Contract onShard(@Nullable Integer other) {
+        return new Contract(name, title, listings, terms, event, closesAtMicros, confirmed, other);
     }
 
     public Contract confirming(Listing listing) {

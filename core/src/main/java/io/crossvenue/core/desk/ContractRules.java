@@ -2,6 +2,7 @@ package io.crossvenue.core.desk;
 
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.RefusalCode;
+import java.util.Objects;
 
 /** Whether new contracts, results and adjustments fit the desk. Shard 0's leader asks before it saves an operator's change. */
 public final class ContractRules {
@@ -25,6 +26,9 @@ public final class ContractRules {
                     name + " has retired, and its name cannot return while its orders are kept; choose another name");
         }
         Contract old = desk.contract(name);
+        if (old != null && !Objects.equals(old.shard(), next.shard())) {
+            throw new Refusal(Refusal.Kind.CONFLICT, name + " is listed on another shard, and a contract cannot move");
+        }
         if (old != null && !desk.ends().resolution(name).isEmpty() && next.hasSymbolBeyond(old, desk.venues())) {
             throw new Refusal(
                     Refusal.Kind.CONFLICT,

@@ -33,6 +33,7 @@ public final class Desk {
     private Roster roster = Roster.EMPTY;
     private List<Kill> kills = List.of();
     private Limits limits = Limits.DEFAULT;
+    private List<AddedShard> addedShards = List.of();
 
     /** See {@link #keptCopies}. */
     private List<DeskChange.CopyPart> copyParts = List.of();
@@ -141,8 +142,11 @@ public final class Desk {
                                 new DeskChange.PutTraders(List.copyOf(traders())),
                                 new DeskChange.PutRevokedKeys(roster.everRevoked()),
                                 new DeskChange.SetLimits("", limits)),
-                        Stream.concat(
-                                kills.stream().map(kill -> new DeskChange.SetKill(kill, true)), copyParts.stream()))
+                        Stream.of(
+                                        kills.stream().map(kill -> new DeskChange.SetKill(kill, true)),
+                                        addedShards.stream().map(DeskChange.OpenShard::new),
+                                        copyParts.stream())
+                                .flatMap(parts -> parts))
                 .toList());
     }
 
@@ -231,6 +235,7 @@ public final class Desk {
         next.roster = roster;
         next.kills = kills;
         next.limits = limits;
+        next.addedShards = addedShards;
         next.copyParts = copyParts;
         return next;
     }
@@ -299,6 +304,11 @@ public final class Desk {
     /** For a refusal, when the desk has no contract of this name. */
     public String whyNoContract(String name) {
         return ends.retired(name) == null ? "unknown contract '" + name + "'" : "contract " + name + " has retired";
+    }
+
+    /** In the order of their numbers. See {@link Shards}. */
+    public List<AddedShard> addedShards() {
+        return addedShards;
     }
 
     public ContractEnds ends() {
@@ -422,6 +432,12 @@ public final class Desk {
             changeVenue(withdraw.venue(), venue -> venue.withoutFee(withdraw.fromMicros(), atMicros));
         } else if (change instanceof DeskChange.SetKill set) {
             setKill(set.kill(), set.on());
+        } else if (change instanceof DeskChange.OpenShard open) {
+            if (addedShards.stream()
+                    .allMatch(added -> added.shard() < open.shard().shard())) {
+                addedShards = Stream.concat(addedShards.stream(), Stream.of(open.shard()))
+                        .toList();
+            }
         } else if (change instanceof DeskChange.Together all) {
             all.changes().forEach(part -> apply(part, atMicros));
         } else {
@@ -434,8 +450,12 @@ public final class Desk {
     }
 
     private void retire(List<Retired> names, long atMicros) {
+        ends = ends.retiring(
+                names.stream()
+                        .map(name -> name.onShardOf(contract(name.contract())))
+                        .toList(),
+                atMicros);
         contracts = contracts.without(names.stream().map(Retired::contract).toList());
-        ends = ends.retiring(names, atMicros);
         kills = kills.stream()
                 .filter(kill -> kill.scope() != Kill.Scope.CONTRACT || contract(kill.name()) != null)
                 .toList();

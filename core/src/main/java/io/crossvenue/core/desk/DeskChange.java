@@ -202,6 +202,9 @@ public sealed interface DeskChange {
         }
     }
 
+    /** Lets contracts be listed on the next shard, which asks for this once it is ready. A repeat changes nothing. */
+    record OpenShard(AddedShard shard) implements DeskChange {}
+
     /** Several changes that take effect together. */
     record Together(List<DeskChange> changes) implements DeskChange {}
 

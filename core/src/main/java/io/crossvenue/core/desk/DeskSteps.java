@@ -2,7 +2,9 @@ package io.crossvenue.core.desk;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -43,14 +45,16 @@ public final class DeskSteps {
         if (followFork(news) || !next.past().hasReplaced(before.version())) {
             for (FreedContract.Ending ending :
                     FreedContract.endings(start, freed(start, next, span(before, next, news)))) {
-                way.adjustWhileListed(ending.adjust().rows());
+                way.adjustWhileListed(ending.adjust().rows(), ending.retire().rows());
                 way.take(ending.retire());
                 way.take(ending.free());
             }
         }
-        way.adjustWhileListed(next.adjustments().notIn(way.desk.adjustments()).stream()
-                .filter(adjustment -> next.contract(adjustment.contract()) == null)
-                .toList());
+        way.adjustWhileListed(
+                next.adjustments().notIn(way.desk.adjustments()).stream()
+                        .filter(adjustment -> next.contract(adjustment.contract()) == null)
+                        .toList(),
+                next.ends().retired());
         way.steps.add(next);
         return way.steps;
     }
@@ -111,13 +115,16 @@ public final class DeskSteps {
                 : FreedContract.inferred(before, next, span).toList();
     }
 
-    private void adjustWhileListed(List<Adjustment> adjustments) {
+    /** @param ends tell the shards of the contracts that this desk never had */
+    private void adjustWhileListed(List<Adjustment> adjustments, Collection<Retired> ends) {
         if (!adjustments.isEmpty()) {
+            Map<String, @Nullable Integer> shards = new HashMap<>();
+            ends.forEach(end -> shards.put(end.contract(), end.shard()));
             List<Contract> unknown = adjustments.stream()
                     .map(Adjustment::contract)
                     .distinct()
                     .filter(name -> !desk.knowsContract(name))
-                    .map(name -> FreedContract.contractOrName(desk, name))
+                    .map(name -> FreedContract.contractOrName(desk, name).onShard(shards.get(name)))
                     .toList();
             take(new DeskChange.Together(
                     List.of(new DeskChange.PutContracts(unknown), new DeskChange.Adjust(adjustments))));

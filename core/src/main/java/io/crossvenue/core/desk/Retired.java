@@ -17,4 +17,10 @@ public record Retired(
     public Retired(String contract, long atMicros) {
         this(contract, atMicros, Resolution.NONE, null);
     }
+
+    Retired onShardOf(@Nullable Contract listed) {
+        return listed == null || listed.shard() == null
+                ? this
+                : new Retired(contract, atMicros, results, listed.shard());
+    }
 }

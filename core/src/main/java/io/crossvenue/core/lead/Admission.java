@@ -4,6 +4,7 @@ import io.crossvenue.core.Refusal;
 import io.crossvenue.core.Refusal.Kind;
 import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.Time;
+import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.gateway.Availability;
 import io.crossvenue.core.gateway.TokenBucket;
 import io.crossvenue.core.lead.jobs.Proposals;
@@ -160,10 +161,12 @@ final class Admission {
     }
 
     List<Book> booksOf(String contract, Terms terms) {
-        if (proposals.ledger().desk().contract(contract) == null) {
+        Contract listed = proposals.ledger().desk().contract(contract);
+        if (listed == null) {
             throw new Refusal(
                     RefusalCode.UNKNOWN_CONTRACT, proposals.ledger().desk().whyNoContract(contract));
         }
+        RiskCheck.requireOwn(proposals.ledger(), listed);
         for (String venue : terms.options().venues()) {
             Refusal.require(
                     proposals.ledger().desk().venue(venue) != null, "venues names the unknown venue '" + venue + "'");

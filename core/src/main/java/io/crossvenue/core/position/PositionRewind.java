@@ -115,7 +115,7 @@ public final class PositionRewind {
         Set<String> keptNames = kept.stream().map(row -> row.freed().name()).collect(Collectors.toSet());
         Set<String> sure = rewind.timesFreed(keptAfter).keySet();
         List<FreedName> lost = rewind.freedThrough(keptAfter).stream()
-                .filter(each -> positions.isOfShard(each.name()))
+                .filter(each -> positions.isOfShard(each.retirement()))
                 .filter(each -> sure.contains(each.name()) || !keptNames.contains(each.name()))
                 .toList();
         boolean all = keptAfter <= rewind.shared() || (rewind.knowsFork() && rewind.namesAllFreed(keptAfter));
@@ -175,12 +175,12 @@ public final class PositionRewind {
                         .anyMatch(venue -> was.on(venue) != null && Objects.equals(was.on(venue), now.on(venue)));
     }
 
-    /** It must be one of this shard's, so that an operator can list a contract under it. */
+    /** An operator lists a contract under it, on this shard. */
     private String unusedName(String taken, Desk picked) {
         String stem = taken.substring(0, Math.min(taken.length(), STEM_LENGTH_MAX));
         for (int number = 1; ; number++) {
             String name = stem + ".dropped-" + number;
-            if (positions.isOfShard(name)
+            if (positions.suitsShard(name)
                     && !picked.knowsContract(name)
                     && positions.in(name).isEmpty()
                     && positions.afterPicks.renamed().stream()

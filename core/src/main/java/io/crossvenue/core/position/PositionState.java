@@ -76,7 +76,7 @@ public record PositionState(
     /**
      * How positions began on a shard.
      *
-     * @param shards how many the cluster has, which tells whose each adjustment is
+     * @param shards how many the cluster was made with
      * @param archivedThrough orders that had ended by this version had left memory, so only their net size is known
      * @param carrying those sizes have yet to be read from the archive
      */

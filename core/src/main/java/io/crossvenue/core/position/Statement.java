@@ -3,12 +3,12 @@ package io.crossvenue.core.position;
 import io.crossvenue.core.desk.Resolution;
 import io.crossvenue.core.order.Fill;
 import io.crossvenue.core.order.Order;
-import io.crossvenue.core.order.OrderIds;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.ToIntFunction;
 
 /**
  * One trader's statement for a span of time. It starts from the stakes as they are now. It must then hear all of the
@@ -19,6 +19,7 @@ public final class Statement {
     private final long fromMicros;
     private final long toMicros;
     private final List<Stakes> shards;
+    private final ToIntFunction<Order> shardOf;
 
     private final Map<Place, StatementLine> lines =
             new TreeMap<>(Comparator.comparing(Place::contract).thenComparing(Place::venue));
@@ -30,7 +31,8 @@ public final class Statement {
 
     private record Place(String contract, String venue) {}
 
-    public Statement(long fromMicros, long toMicros, List<Stakes> shards) {
+    public Statement(long fromMicros, long toMicros, List<Stakes> shards, ToIntFunction<Order> shardOf) {
+        this.shardOf = shardOf;
 
         this.fromMicros = fromMicros;
         this.toMicros = toMicros;
@@ -82,8 +84,10 @@ public final class Statement {
 
     private void add(Order order, Fill trade, Posting posting) {
         String contract = order.key().contract();
-        Stakes shard = shards.get(OrderIds.shardOfContract(contract, shards.size()));
-        if (trade.version() > shard.version()) {
+        int number = shardOf.applyAsInt(order);
+        // A shard may have been added since the stakes were read.
+        Stakes shard = number < shards.size() ? shards.get(number) : null;
+        if (shard == null || trade.version() > shard.version()) {
             return;
         }
         lines.computeIfAbsent(

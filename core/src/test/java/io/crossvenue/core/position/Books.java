@@ -295,7 +295,8 @@ final class Books {
         Statement statement = new Statement(
                 fromMicros,
                 toMicros,
-                List.of(new Stakes(positions.view(TRADER).stakes(ledger.desk()), ledger.version(), positions.start())));
+                List.of(new Stakes(positions.view(TRADER).stakes(ledger.desk()), ledger.version(), positions.start())),
+                order -> 0);
         orders.values().stream()
                 .filter(order -> order.updatedAtMicros() >= fromMicros)
                 .forEach(statement::add);

@@ -1,6 +1,5 @@
 package io.crossvenue.lab.client;
 
-import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.lab.traffic.PlannedOrder;
 import io.crossvenue.platform.Loop;
@@ -51,7 +50,7 @@ final class ClientOrder {
         if (order.repeated()) {
             submitElsewhere();
         }
-        int shard = OrderIds.shardOfContract(order.contract(), floor.shards());
+        int shard = floor.shardOf(order.contract());
         floor.record()
                 .submit(
                         order,

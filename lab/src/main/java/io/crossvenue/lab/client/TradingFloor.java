@@ -234,8 +234,8 @@ public final class TradingFloor {
         return scenario.cluster().routers();
     }
 
-    int shards() {
-        return scenario.cluster().shards();
+    int shardOf(String contract) {
+        return scenario.shardOf(contract);
     }
 
     Dialer dialer() {

@@ -1,7 +1,6 @@
 package io.crossvenue.lab.cluster;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.lab.scenario.Scenario;
 import io.crossvenue.platform.real.RealHost;
 import io.crossvenue.replication.node.Replication;
@@ -13,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -30,6 +30,7 @@ public final class LocalCluster implements AutoCloseable {
     private static final Duration POLL = Duration.ofMillis(100);
     private static final long STATUS_WITHIN_MS = 1_000;
     private static final int LAUNCHES_MAX = 3;
+    private static final String PLACEMENT = "/v1/admin/placement";
 
     private final Scenario scenario;
     private final Jvms jvms;
@@ -60,6 +61,7 @@ public final class LocalCluster implements AutoCloseable {
             launch(pricesStartMicros);
             try {
                 awaitReady();
+                listOnOwnShards();
                 break;
             } catch (ClusterProcess.PortTakenException taken) {
                 // A port cannot be handed to a process, so any program may take it between our choice and its use.
@@ -270,6 +272,40 @@ public final class LocalCluster implements AutoCloseable {
         return folder;
     }
 
+    private int shardCount(int router) {
+        return calls.call("GET", url(router) + PLACEMENT, operatorKey(), null)
+                .path("shards")
+                .size();
+    }
+
+    /** As an operator would. A cluster that is resumed has them already. */
+    private void listOnOwnShards() {
+        for (String contract : scenario.cluster().ownShards()) {
+            int shard = scenario.shardOf(contract);
+            addShard(shard + 1, true);
+            calls.call("PATCH", url(0) + "/v1/admin/contracts/" + contract, operatorKey(), Map.of("shard", shard));
+            awaitReady();
+        }
+    }
+
+    /** Returns once the cluster has so many open shards. */
+    private void addShard(int total, boolean reserved) {
+        calls.call(
+                "POST",
+                url(0) + PLACEMENT,
+                operatorKey(),
+                Map.of("shards", Map.of("total", total, "reserved", reserved)));
+        poll(
+                        START_WITHIN,
+                        () -> Optional.of(calls.call("GET", url(0) + PLACEMENT, operatorKey(), null))
+                                .filter(placement -> placement
+                                        .path("shards")
+                                        .path(total - 1)
+                                        .path("open")
+                                        .asBoolean()))
+                .orElseThrow(() -> gaveUpOn("shard " + (total - 1) + " to open"));
+    }
+
     private boolean allReady(List<JsonNode> statuses) {
         return !statuses.isEmpty()
                 && statuses.size()
@@ -289,7 +325,7 @@ public final class LocalCluster implements AutoCloseable {
                     .filter(venue -> venue.path("loggedOn").asBoolean()
                             && venue.path("feedLive").asBoolean())
                     .count();
-            return inContact == (long) scenario.cluster().shards() * venues.size();
+            return inContact == (long) shardCount(router) * venues.size();
         } catch (IllegalStateException | UncheckedIOException notYet) {
             return false;
         }
@@ -297,8 +333,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /** The router with this role in the shard of C0, if there is one within the time. */
     Optional<Integer> holderOf(String role, Duration patience) {
-        int shard = OrderIds.shardOfContract(
-                Scenario.contractName(0), scenario.cluster().shards());
+        int shard = scenario.shardOf(Scenario.contractName(0));
         return poll(
                 patience,
                 () -> statuses().stream()

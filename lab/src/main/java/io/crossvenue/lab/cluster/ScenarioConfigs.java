@@ -145,7 +145,11 @@ record ScenarioConfigs(
                         folder.config("contracts.csv"),
                         Stream.concat(
                                         Stream.of("name"),
-                                        IntStream.range(0, scenario.contracts()).mapToObj(Scenario::contractName))
+                                        IntStream.range(0, scenario.contracts())
+                                                .mapToObj(Scenario::contractName)
+                                                .filter(name -> !scenario.cluster()
+                                                        .ownShards()
+                                                        .contains(name)))
                                 .toList()));
         keys.put("venues", venueEntries);
         if (scenario.limits() != null) {

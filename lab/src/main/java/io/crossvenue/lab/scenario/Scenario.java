@@ -4,7 +4,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.crossvenue.config.LimitsEntry;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Limits;
+import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.platform.Address;
+import io.crossvenue.replication.Membership;
 import io.crossvenue.venue.config.Fault;
 import io.crossvenue.venue.config.Faults;
 import io.crossvenue.venue.config.MarketSettings;
@@ -15,6 +17,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +54,11 @@ public record Scenario(
         Bounds.within("traders", traders, 1, 1_000_000);
         Bounds.within("contracts", contracts, 1, 1_000_000);
         Bounds.present("cluster", cluster);
+        for (String own : cluster.ownShards()) {
+            Bounds.require(
+                    own.matches("C(0|[1-9][0-9]{0,6})") && Integer.parseInt(own.substring(1)) < contracts,
+                    "cluster.ownShards names " + own + ", and the contracts are C0 to C" + (contracts - 1));
+        }
         Bounds.present("market", market);
         Bounds.present("orders", orders);
         Bounds.within("orders.rampSec", orders.rampSec(), 0, warmupSec);
@@ -97,6 +105,11 @@ public record Scenario(
 
     public static String contractName(int contract) {
         return "C" + contract;
+    }
+
+    public int shardOf(String contract) {
+        int own = cluster.ownShards().indexOf(contract);
+        return own >= 0 ? cluster.shards() + own : OrderIds.shardOfContract(contract, cluster.shards());
     }
 
     public static long micros(double seconds) {
@@ -180,6 +193,7 @@ public record Scenario(
      * @param tls whether their links to traders and to each other are inside TLS, on real processes
      * @param zones how many the routers are in, or 0 if they name none
      * @param zoneDelayMs one way, between routers of different zones
+     * @param ownShards contracts that each have a reserved shard, beside {@code shards}
      */
     public record Cluster(
             int routers,
@@ -188,8 +202,15 @@ public record Scenario(
             boolean tls,
             int spares,
             int zones,
-            double zoneDelayMs) {
+            double zoneDelayMs,
+            List<String> ownShards) {
+
         public Cluster {
+            ownShards = Objects.requireNonNullElse(ownShards, List.of());
+            Bounds.require(Set.copyOf(ownShards).size() == ownShards.size(), "ownShards names a contract twice");
+            Bounds.require(
+                    ownShards.isEmpty() || shards + ownShards.size() <= Membership.GROWN_SHARDS_MAX,
+                    "ownShards would make more than " + Membership.GROWN_SHARDS_MAX + " shards");
             Bounds.within("routers", routers, 1, 64);
             Bounds.within("shards", shards, 1, 1024);
             Bounds.within("spares", spares, 0, routers - 1);
@@ -205,6 +226,11 @@ public record Scenario(
             return zones == 0
                     ? ""
                     : "zone-" + (router < founders() ? router * zones / founders() : (router - founders()) % zones);
+        }
+
+        /** With the reserved ones. */
+        public int firstShards() {
+            return shards + ownShards.size();
         }
 
         public List<Integer> routersIn(String zone, int count) {

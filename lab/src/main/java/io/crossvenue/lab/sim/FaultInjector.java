@@ -74,7 +74,7 @@ final class FaultInjector {
 
     private void hangADisk() {
         SimRouter router = hangs.nextBoolean()
-                ? cluster.leader(hangs.nextInt(cluster.membership().shards()))
+                ? cluster.leader(hangs.nextInt(cluster.shards()))
                 : cluster.routers.get(hangs.nextInt(cluster.routers.size()));
         long forNs = Math.min(hangs.nextLong(2_000, 12_000) * MILLIS, endNs - world.nowNs());
         tell(Trouble.HUNG_DISK, router.machine() + " for " + forNs / MILLIS + " ms");
@@ -83,7 +83,7 @@ final class FaultInjector {
 
     private Runnable prepare(Trouble kind) {
         SimRouter someone = any(cluster.routers);
-        int shard = random.nextInt(cluster.membership().shards());
+        int shard = random.nextInt(cluster.shards());
         boolean atLeader = random.nextInt(3) > 0;
         Supplier<SimRouter> victim = () -> atLeader ? cluster.leader(shard) : someone;
         BiPredicate<Step, Machine> toVenue =

@@ -3,7 +3,6 @@ package io.crossvenue.lab.sim;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.crossvenue.core.order.Order;
-import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.virtual.Conditions;
 import io.crossvenue.virtual.Delay;
 import io.crossvenue.virtual.Machine;
@@ -98,7 +97,7 @@ final class FaultRecord {
             displaced = newDisplaced;
             noteWhoMustRecover(now);
             noteSlowClocks();
-            for (int shard = 0; shard < cluster.membership().shards(); shard++) {
+            for (int shard = 0; shard < cluster.shards(); shard++) {
                 List<SimRouter> replicas = cluster.replicasOf(shard);
                 follow(
                         new Spell("noMajority", "shard", Integer.toString(shard)),
@@ -131,8 +130,7 @@ final class FaultRecord {
 
     void traderHeard(Order order) {
         if (order.isFinal() && onceStranded.contains(order.key().trader())) {
-            int shard = OrderIds.shardOfContract(
-                    order.key().contract(), cluster.membership().shards());
+            int shard = cluster.shardOf(order.key().contract());
             storedEnds
                     .storedAtMicros(shard, order.version())
                     .ifPresent(t -> line("stored", t).put("orderId", order.id()));
@@ -212,8 +210,7 @@ final class FaultRecord {
             int losses = router.losses();
             if (losses != lossesSeen.getOrDefault(router, 0)) {
                 lossesSeen.put(router, losses);
-                IntStream.range(0, cluster.membership().shards())
-                        .forEach(shard -> mustRecover.add(new Replica(shard, router)));
+                IntStream.range(0, cluster.shards()).forEach(shard -> mustRecover.add(new Replica(shard, router)));
             }
         }
     }

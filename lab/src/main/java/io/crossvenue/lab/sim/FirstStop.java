@@ -46,7 +46,7 @@ final class FirstStop {
             return;
         }
         desk.schedule(ASK_EVERY_NS, () -> askWhy(inDoubt));
-        IntStream.range(0, cluster.membership().shards()).forEach(shard -> {
+        IntStream.range(0, cluster.shards()).forEach(shard -> {
             Channel channel = new Channel(desk, cluster.leader(shard), why -> {});
             channel.call(
                     front -> front.health(shard),

@@ -4,7 +4,6 @@ import io.crossvenue.core.Refusal;
 import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Amendment;
-import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.core.order.Outcome;
@@ -49,8 +48,7 @@ final class LongOutage {
         this.operator = operator;
         cluster = after.cluster();
         random = Streams.of(after.scenario().seed(), "long outage");
-        shard = OrderIds.shardOfContract(
-                RESTING.contract(), cluster.membership().shards());
+        shard = cluster.shardOf(RESTING.contract());
     }
 
     /** Call it with the cluster at rest. It leaves it so. */

@@ -1,6 +1,5 @@
 package io.crossvenue.lab.sim;
 
-import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.lab.scenario.Scenario;
 import io.crossvenue.venue.random.Streams;
 import io.crossvenue.virtual.Delay;
@@ -208,7 +207,7 @@ final class RareFaults {
     }
 
     private void cutFromEveryVenue() {
-        SimRouter leader = cluster.leader(random.nextInt(cluster.membership().shards()));
+        SimRouter leader = cluster.leader(random.nextInt(cluster.shards()));
         long forNs = withinNs(8_000);
         tell(Upheaval.CUT_FROM_EVERY_VENUE, leader.machine() + " for " + forNs / MILLIS + " ms");
         world.schedule(
@@ -221,8 +220,7 @@ final class RareFaults {
 
     /** A short pause lets the burst pile up, and a long one ages the part of it that is then queued. */
     private void stall() {
-        SimRouter leader = cluster.leader(OrderIds.shardOfContract(
-                Scenario.contractName(0), cluster.membership().shards()));
+        SimRouter leader = cluster.leader(cluster.shardOf(Scenario.contractName(0)));
         Incarnation running = leader.running();
         if (running == null) {
             return;
@@ -239,7 +237,7 @@ final class RareFaults {
     }
 
     private void starve() {
-        SimRouter leader = cluster.leader(random.nextInt(cluster.membership().shards()));
+        SimRouter leader = cluster.leader(random.nextInt(cluster.shards()));
         Incarnation running = leader.running();
         if (running != null) {
             long forNs = withinNs(3_000);

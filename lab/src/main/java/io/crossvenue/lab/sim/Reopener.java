@@ -60,7 +60,7 @@ final class Reopener {
     void watch() {
         world.schedule(LOOK_NS, this::watch);
         boolean allLed = true;
-        for (int shard = 0; shard < cluster.membership().shards(); shard++) {
+        for (int shard = 0; shard < cluster.shards(); shard++) {
             long lastNs = ledAtNs.computeIfAbsent(shard, first -> world.nowNs());
             hasCause |= world.nowNs() - lastNs >= LONG_NS || lacksTheTime(shard);
             if (isLed(shard)) {

@@ -3,7 +3,6 @@ package io.crossvenue.lab.sim;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.DeskStop;
 import io.crossvenue.core.desk.Kill;
-import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.lab.audit.Violations;
 import io.crossvenue.router.front.Front;
 import io.crossvenue.venue.random.Streams;
@@ -36,7 +35,7 @@ final class RescueKill {
 
     /** Call it with the cluster at rest. */
     void perhapsStrike(Violations violations) {
-        int shards = cluster.membership().shards();
+        int shards = cluster.shards();
         int shard = random.nextInt(shards);
         List<SimRouter> staying = cluster.replicasOf(shard);
         List<SimRouter> away =
@@ -46,7 +45,7 @@ final class RescueKill {
         }
         String venue = after.anyVenue(random);
         after.tell("a power cut, and a kill with only the routers of shard " + shard + " back");
-        after.restOn(venue, "rescue", contract -> OrderIds.shardOfContract(contract, shards) == shard);
+        after.restOn(venue, "rescue", contract -> cluster.shardOf(contract) == shard);
 
         SimCluster.each(cluster.routers, SimRouter::powerOff).run();
         after.world().runFor(Duration.ofMillis(random.nextInt(500)));

@@ -39,7 +39,7 @@ final class ScarceSessions {
 
     /** Call it with the cluster at rest. Returns whether it struck. */
     boolean perhapsStrike(Violations violations) {
-        int shards = cluster.membership().shards();
+        int shards = cluster.shards();
         double draw = random.nextDouble();
         boolean drawn = shards > 1 && draw < SHARE_OF_SEEDS + SHARE_THAT_KILL_TRADERS;
         if (drawn) {

@@ -52,7 +52,7 @@ final class SickDisks {
     }
 
     private void strike(long atNs, long forNs) {
-        int shard = random.nextInt(cluster.membership().shards());
+        int shard = random.nextInt(cluster.shards());
         SimRouter leader = cluster.leader(shard);
         List<SimRouter> followers = new ArrayList<>(cluster.replicasOf(shard));
         followers.remove(leader);

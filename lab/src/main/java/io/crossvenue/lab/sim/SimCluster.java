@@ -1,11 +1,11 @@
 package io.crossvenue.lab.sim;
 
+import io.crossvenue.core.desk.AddedShard;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.desk.Role;
 import io.crossvenue.core.desk.Trader;
-import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.lab.scenario.Scenario;
 import io.crossvenue.lab.scenario.ScenarioEvent;
 import io.crossvenue.lab.scenario.Slowness;
@@ -54,6 +54,7 @@ final class SimCluster implements Timetable.Stage {
     private final Membership membership;
     private final Slowness slowness;
     private final Map<SimRouter, Storage.Image> disksAfterWarmup = new HashMap<>();
+    private final Placement firstPlacement;
     private Placement placement;
 
     SimCluster(World world, Setup setup, SimVenues venues, InvariantChecker checker, Consumer<String> story) {
@@ -67,7 +68,12 @@ final class SimCluster implements Timetable.Stage {
                 .mapToObj(id -> new Address("router" + id, 1))
                 .toList();
         membership = new Membership(0, peers, shape.shards(), shape.replicasOfEachShard(), shape.founders());
-        placement = PlacementPlanner.first(membership, zones()).orElseGet(membership::firstPlacement);
+        Placement founders = PlacementPlanner.first(membership, zones()).orElseGet(membership::firstPlacement);
+        firstPlacement = shape.ownShards().isEmpty()
+                ? founders
+                : PlacementPlanner.addShards(founders, shape.firstShards(), true, router -> true)
+                        .decidedIn(founders.version() + 1);
+        placement = firstPlacement;
         slowness = new Slowness(shape);
         growth = new Growth(world, this, scenario, story);
         String identity = Replication.newIdentity(new SplittableRandom(scenario.seed()));
@@ -80,6 +86,15 @@ final class SimCluster implements Timetable.Stage {
 
     static Trader trader(String name) {
         return new Trader(name, name.equals(OPERATOR) ? Role.OPERATOR : Role.TRADER, List.of(), Limits.UNSET);
+    }
+
+    int shardOf(String contract) {
+        return setup.scenario().shardOf(contract);
+    }
+
+    /** Of those that the cluster starts with. */
+    int shards() {
+        return firstPlacement.shards().size();
     }
 
     Membership membership() {
@@ -270,7 +285,7 @@ final class SimCluster implements Timetable.Stage {
     private SimRouter create(String identity, Membership member) {
         Machine machine = world.machine(member.routers().get(member.self()).host());
         VirtualHost init = machine.start();
-        Replication.create(init.disk(), SimRouter.DATA, identity, member, zones());
+        Replication.create(init.disk(), SimRouter.DATA, identity, member, firstPlacement);
         init.kill();
         return onMachine(member);
     }
@@ -311,7 +326,7 @@ final class SimCluster implements Timetable.Stage {
         if (role.startsWith(ScenarioEvent.AtRouters.ZONE)) {
             return setup.scenario().cluster().routersIn(role, routers.size());
         }
-        int shard = OrderIds.shardOfContract(Scenario.contractName(0), membership.shards());
+        int shard = shardOf(Scenario.contractName(0));
         SimRouter leader = leader(shard);
         return replicasOf(shard).stream()
                 .filter(router -> (router == leader) == role.equals(ScenarioEvent.AtRouters.LEADER))
@@ -324,6 +339,9 @@ final class SimCluster implements Timetable.Stage {
     private static DeskChange firstDesk(Scenario scenario) {
         List<Contract> contracts = IntStream.range(0, scenario.contracts())
                 .mapToObj(number -> new Contract(Scenario.contractName(number), "", List.of()))
+                .map(contract -> scenario.cluster().ownShards().contains(contract.name())
+                        ? contract.onShard(scenario.shardOf(contract.name()))
+                        : contract)
                 .toList();
         List<Trader> traders = Stream.concat(
                         Stream.of(OPERATOR),
@@ -332,6 +350,8 @@ final class SimCluster implements Timetable.Stage {
                 .toList();
         List<DeskChange> changes =
                 new ArrayList<>(List.of(new DeskChange.PutContracts(contracts), new DeskChange.PutTraders(traders)));
+        IntStream.range(scenario.cluster().shards(), scenario.cluster().firstShards())
+                .forEach(shard -> changes.add(new DeskChange.OpenShard(new AddedShard(shard, true))));
         if (scenario.limits() != null) {
             changes.add(new DeskChange.SetLimits("", scenario.deskLimits()));
         }

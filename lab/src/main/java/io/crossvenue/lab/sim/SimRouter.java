@@ -80,7 +80,9 @@ final class SimRouter {
     Map<Path, OrderStore> placedStores() {
         Map<Path, OrderStore> placed = new TreeMap<>(stores);
         Incarnation now = running();
-        for (int shard = 0; now != null && shard < settings.membership().shards(); shard++) {
+        for (int shard = 0;
+                now != null && shard < now.router.placement().shards().size();
+                shard++) {
             if (!now.router
                     .placement()
                     .replicasOf(shard)

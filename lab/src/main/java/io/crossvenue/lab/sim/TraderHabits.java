@@ -6,7 +6,6 @@ import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Correction;
 import io.crossvenue.core.order.Order;
-import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.core.order.Outcome;
@@ -274,8 +273,8 @@ final class TraderHabits implements FrontDialer.Habits {
 
     /** The last word is promised only while a majority of the shard's clocks are right. A slow leader's date then stands. */
     private boolean mostClocksWrong(Order order) {
-        List<SimRouter> replicas = cluster.replicasOf(OrderIds.shardOfContract(
-                order.key().contract(), cluster.membership().shards()));
+        List<SimRouter> replicas =
+                cluster.replicasOf(cluster.shardOf(order.key().contract()));
         return replicas.stream().filter(router -> router.skewMicros() != 0).count() > replicas.size() / 2
                 && replicas.stream().anyMatch(router -> router.skewMicros() < 0);
     }

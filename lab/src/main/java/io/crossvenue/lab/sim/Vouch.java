@@ -62,8 +62,7 @@ final class Vouch {
     }
 
     private void strike() {
-        List<SimRouter> replicas =
-                cluster.replicasOf(random.nextInt(cluster.membership().shards()));
+        List<SimRouter> replicas = cluster.replicasOf(random.nextInt(cluster.shards()));
         SimRouter dead = replicas.get(random.nextInt(replicas.size()));
         if (!cluster.mayForget(dead) || cluster.routers.stream().anyMatch(SimRouter::forgetful)) {
             return;

@@ -10,6 +10,7 @@ import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.desk.Role;
+import io.crossvenue.core.desk.Shards;
 import io.crossvenue.core.desk.Trader;
 import io.crossvenue.core.lead.jobs.Tactics;
 import io.crossvenue.core.money.Sizes;
@@ -31,6 +32,8 @@ import io.crossvenue.platform.Loop;
 import io.crossvenue.replication.Placement;
 import io.crossvenue.replication.ReplicaStatus;
 import io.crossvenue.replication.node.Replication;
+import io.crossvenue.replication.placement.PlacementKeeper;
+import io.crossvenue.replication.placement.PlacementPlanner;
 import io.crossvenue.router.ArchiveOptions;
 import io.crossvenue.router.RouterSettings;
 import io.crossvenue.router.archive.OrderStore;
@@ -347,6 +350,26 @@ final class Routers {
             assertThat(Duration.ofMillis(waited)).as("time waited").isLessThan(PATIENCE);
             runFor(10);
         }
+    }
+
+    /** Returns once the new shard can take contracts. */
+    void addShard(boolean reserved) {
+        int total = askForShard(reserved);
+        await(() -> shards().count() == total);
+    }
+
+    /** Returns how many shards there will be. */
+    int askForShard(boolean reserved) {
+        Router router = running().findFirst().orElseThrow().router;
+        PlacementKeeper keeper = router.placementKeeper();
+        int total = router.placement().shards().size() + 1;
+        CompletableFuture<?> unused =
+                keeper.change(placement -> PlacementPlanner.addShards(placement, total, reserved, keeper::hears));
+        return total;
+    }
+
+    Shards shards() {
+        return ask(front -> CompletableFuture.completedFuture(front.shards()));
     }
 
     /** Gives the operator's word, once the routers ask for it after a long outage. */

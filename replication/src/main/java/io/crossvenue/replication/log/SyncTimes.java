@@ -1,20 +1,17 @@
 package io.crossvenue.replication.log;
 
-import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 
 /** How long a router's logs take to sync. Any thread may use it. */
 public final class SyncTimes {
     private static final long NONE = Long.MAX_VALUE;
 
     /** By shard, for how long its log has waited for the sync that is under way, or 0. */
-    private final long[] waitedNs;
+    private final Map<Integer, Long> waitedNs = new HashMap<>();
 
     private long quickestNs = NONE;
     private long latestNs;
-
-    public SyncTimes(int shards) {
-        waitedNs = new long[shards];
-    }
 
     /**
      * The quickest sync that has ended since the last call. If none has, one that is under way counts for its age, and for
@@ -26,7 +23,7 @@ public final class SyncTimes {
         if (endedNs != NONE) {
             return endedNs;
         }
-        long longestNs = Arrays.stream(waitedNs).max().orElse(0);
+        long longestNs = waitedNs.values().stream().reduce(0L, Math::max);
         return longestNs == 0 ? 0 : Math.max(longestNs, latestNs);
     }
 
@@ -37,6 +34,6 @@ public final class SyncTimes {
     }
 
     synchronized void waited(int shard, long ns) {
-        waitedNs[shard] = ns;
+        waitedNs.put(shard, ns);
     }
 }

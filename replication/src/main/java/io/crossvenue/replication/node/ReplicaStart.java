@@ -9,6 +9,7 @@ import io.crossvenue.replication.log.HardState;
 import io.crossvenue.replication.log.LogBatch;
 import io.crossvenue.replication.log.LogFolder;
 import io.crossvenue.replication.log.ReplicaCopy;
+import io.crossvenue.replication.log.Snapshot;
 import io.crossvenue.replication.log.StoredLog;
 import io.crossvenue.replication.log.Witness;
 import io.crossvenue.replication.peer.PeerPort;
@@ -136,10 +137,21 @@ final class ReplicaStart {
         }
         waitingFor = "its log to be read";
         boolean hasPeers = !group.others().isEmpty();
-        onDisk(
-                () -> new Found(
-                        folder.load(hasPeers, () -> group.count(ReplicationEvent.TORN_TAIL_CUT)), witness.read()),
-                this::judge);
+        boolean founding = group.placement().isFounding();
+        onDisk(() -> new Found(read(hasPeers, founding), witness.read()), this::judge);
+    }
+
+    /**
+     * A shard that is being added starts as {@code init} would have left it. No witness vouches for that log, so a router that
+     * makes it by an outdated placement counts only as one with an old disk.
+     */
+    private StoredLog read(boolean hasPeers, boolean founding) {
+        StoredLog stored = folder.load(hasPeers, () -> group.count(ReplicationEvent.TORN_TAIL_CUT));
+        if (founding && stored.condition() == StoredLog.Condition.EMPTY) {
+            folder.install(new ReplicaCopy(Snapshot.NONE, folder.format().emptyLog()), 0);
+            return read(hasPeers, false);
+        }
+        return stored;
     }
 
     void loadAfresh() {

@@ -36,7 +36,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -96,7 +95,7 @@ public final class Replication implements AutoCloseable {
         this.dataDir = dataDir;
         this.witnessDir = witnessDir;
         this.options = options;
-        syncTimes = new SyncTimes(membership.shards());
+        syncTimes = new SyncTimes();
         folder = new DataFolder(host.disk(), dataDir, membership);
         portLoop = host.newLoop("peers");
         diskWorker = new DiskWorker(host, portLoop, "identity");
@@ -143,8 +142,16 @@ public final class Replication implements AutoCloseable {
 
     /** The same, with the replicas spread over the zones of the routers, which are given by number. */
     public static void create(Disk disk, Path dataDir, String identity, Membership membership, List<String> zones) {
-        Optional<Placement> spread = PlacementPlanner.first(membership, zones);
-        Placement placement = spread.orElseGet(membership::firstPlacement);
+        create(
+                disk,
+                dataDir,
+                identity,
+                membership,
+                PlacementPlanner.first(membership, zones).orElseGet(membership::firstPlacement));
+    }
+
+    /** The same, with this placement. */
+    public static void create(Disk disk, Path dataDir, String identity, Membership membership, Placement placement) {
         Identity first = new Identity(identity, 0, List.of());
         try (DataFolder folder = new DataFolder(disk, dataDir, membership)) {
             if (folder.holdsData()) {
@@ -157,7 +164,9 @@ public final class Replication implements AutoCloseable {
                         new LogFolder(disk, dataDir, shard, format)
                                 .install(new ReplicaCopy(Snapshot.NONE, format.emptyLog()), 0);
                     });
-            spread.ifPresent(folder::write);
+            if (placement.version() > 0) {
+                folder.write(placement);
+            }
             folder.write(first);
         }
     }
@@ -254,7 +263,8 @@ public final class Replication implements AutoCloseable {
                 new LogFolder(host.disk(), dataDir, shard, format(identity, shard)),
                 witness(identity, shard),
                 machine,
-                () -> cold,
+                // With one shard there is nothing to spread, and any change of leader costs a moment of trading.
+                () -> cold || port.placement().get().shards().size() == 1,
                 syncTimes);
         replicas.add(replica);
         replica.start();
@@ -315,7 +325,7 @@ public final class Replication implements AutoCloseable {
     /** A witness of an earlier stay would hide that a newcomer's folder is empty. */
     private void clearMovedReplicas(String identity) {
         Placement placement = port.placement().get();
-        for (int shard = 0; shard < membership.shards(); shard++) {
+        for (int shard = 0; shard < placement.shards().size(); shard++) {
             if (!placement.replicasOf(shard).contains(membership.self())) {
                 clearMovedReplica(identity, shard);
             } else if (folder.holdsReplica(shard)) {
@@ -350,15 +360,17 @@ public final class Replication implements AutoCloseable {
         portLoop.execute(() -> port.placement()
                 .follow(
                         portLoop,
-                        placement -> IntStream.range(0, membership.shards())
+                        placement -> IntStream.range(0, placement.shards().size())
                                 .forEach(shard -> former.place(group(shard, portLoop)))));
     }
 
     /** It comes before the placement is stored, so that no restart finds this router a newcomer without its title. */
     private void noteHeirs(Placement newer) {
-        for (int shard = 0; shard < membership.shards(); shard++) {
+        for (int shard = 0; shard < newer.shards().size(); shard++) {
             List<Integer> former = port.placement().get().replicasOf(shard);
             if (newer.replicasOf(shard).contains(membership.self())
+                    && !newer.shard(shard).isFounding()
+                    && !former.isEmpty()
                     && !former.contains(membership.self())
                     && !folder.holdsReplica(shard)) {
                 Heir.named(host.newRandom(), newer.shard(shard).epoch(), former)

@@ -27,10 +27,13 @@ record MoveSteps(Placement placement, Reports reports) {
         for (int shard = 0; shard < placement.shards().size(); shard++) {
             ShardPlacement now = placement.shard(shard);
             if (!now.joining().isEmpty() && notVoting(shard, now.joining()).isEmpty()) {
+                return Optional.of(placement.with(shard, now.joined()));
+            } else if (now.isFounding() && !now.routers().equals(now.goal())) {
+                // It holds nothing yet, so it simply begins again on the other routers.
                 return Optional.of(placement.with(
                         shard,
                         new ShardPlacement(
-                                now.epoch(), now.routers(), List.of(), now.goal(), now.firstChoice(), now.added())));
+                                version, now.goal(), now.goal(), now.goal(), now.firstChoice(), now.added())));
             }
         }
         return due().filter(shard -> stage(shard, leaver(shard)) != Stage.LEADING)
@@ -56,7 +59,9 @@ record MoveSteps(Placement placement, Reports reports) {
     /** What the shard's move waits for, in words. Empty if it is at rest. */
     String waitingFor(int shard) {
         ShardPlacement now = placement.shard(shard);
-        if (now.routers().equals(now.goal())) {
+        if (now.isFounding()) {
+            return "routers " + now.joining() + " to start it, for which they must all be running";
+        } else if (now.routers().equals(now.goal())) {
             return now.joining().isEmpty() ? "" : "routers " + now.joining() + " to copy the log and join";
         }
         return obstacle(shard).orElse(due().equals(Optional.of(shard)) ? "the step to commit" : "its turn");
@@ -67,7 +72,8 @@ record MoveSteps(Placement placement, Reports reports) {
         List<Integer> all =
                 IntStream.range(0, placement.shards().size()).boxed().toList();
         List<Integer> open = all.stream()
-                .filter(shard -> !placement.shard(shard).joining().isEmpty())
+                .filter(shard -> !placement.shard(shard).joining().isEmpty()
+                        && !placement.shard(shard).isFounding())
                 .toList();
         return (open.isEmpty() ? all : open)
                 .stream()

@@ -21,9 +21,7 @@ public final class PlacementFormat {
     public record Revision(long base, Placement placement) {
         /** @param changed still has the version from which it was made */
         static Revision of(Placement changed, long version) {
-            return new Revision(
-                    changed.version(),
-                    new Placement(changed.lineage().then(version), changed.routers(), changed.shards()));
+            return new Revision(changed.version(), changed.decidedIn(version));
         }
     }
 
@@ -72,7 +70,9 @@ public final class PlacementFormat {
     private static void putAdded(ByteBuffer to, ShardPlacement.@Nullable Added added) {
         to.put(BinaryFields.flag(added != null));
         if (added != null) {
-            to.putLong(added.version()).put(BinaryFields.flag(added.reserved())).put(BinaryFields.flag(added.open()));
+            to.putLong(added.version())
+                    .put(BinaryFields.flag(added.reserved()))
+                    .put(BinaryFields.flag(added.founded()));
         }
     }
 

@@ -2,6 +2,7 @@ package io.crossvenue.replication.placement;
 
 import io.crossvenue.platform.Loop;
 import io.crossvenue.replication.Lineage;
+import io.crossvenue.replication.Membership;
 import io.crossvenue.replication.Placement;
 import io.crossvenue.replication.Replica;
 import io.crossvenue.replication.StateMachine;
@@ -193,14 +194,16 @@ public final class PlacementKeeper {
 
     private Placement checked(@Nullable Revision revision) {
         if (revision == null
-                || revision.placement().shards().size() != current().shards().size()) {
+                || revision.placement().foundingShards() != current().foundingShards()) {
             throw new FormatException("that is no placement of this cluster's shards");
         }
         return revision.placement();
     }
 
     private void heard(int router, MoveReport report) {
-        BinaryFields.require(report.shard() < current().shards().size(), "the shard is unknown");
+        BinaryFields.require(
+                report.shard() < Math.max(current().shards().size(), Membership.GROWN_SHARDS_MAX),
+                "the shard is unknown");
         reports.put(List.of(report.shard(), router), new Heard(report, loop.nowNs()));
         if (!stepPlanned && current().replicasOf(0).contains(self)) {
             stepPlanned = true;

@@ -27,8 +27,12 @@ public final class PlacementPlanner {
     private final List<List<Integer>> goals = new ArrayList<>();
     private final List<Integer> firstChoices = new ArrayList<>();
 
-    private PlacementPlanner(Placement before) {
+    private static PlacementPlanner moving(Placement before) {
         require(before.replicasOf(0).size() > 1, "a cluster with one replica of each shard cannot be changed");
+        return new PlacementPlanner(before);
+    }
+
+    private PlacementPlanner(Placement before) {
         this.before = before;
         routers = new ArrayList<>(before.routers());
         for (ShardPlacement shard : before.shards()) {
@@ -45,7 +49,7 @@ public final class PlacementPlanner {
      */
     public static Placement add(
             Placement placement, SortedMap<Integer, Placement.Member> added, Predicate<Integer> running) {
-        PlacementPlanner plan = new PlacementPlanner(placement);
+        PlacementPlanner plan = moving(placement);
         added.forEach(plan::admit);
         if (plan.routers.equals(placement.routers())) {
             return placement;
@@ -87,7 +91,7 @@ public final class PlacementPlanner {
      * @param running tells which routers are. One that is not gets a replica only if its zone has no other.
      */
     public static Placement setZones(Placement placement, List<String> zones, Predicate<Integer> running) {
-        PlacementPlanner plan = new PlacementPlanner(placement);
+        PlacementPlanner plan = moving(placement);
         require(
                 zones.size() >= plan.routers.size(),
                 "the cluster has " + plan.routers.size() + " routers, and only " + zones.size() + " are listed");
@@ -102,7 +106,7 @@ public final class PlacementPlanner {
     }
 
     public static Placement move(Placement placement, int shard, int from, int to) {
-        PlacementPlanner plan = new PlacementPlanner(placement);
+        PlacementPlanner plan = moving(placement);
         require(shard >= 0 && shard < plan.goals.size(), "there is no shard " + shard);
         plan.requireKnown(from);
         plan.requireKnown(to);
@@ -122,7 +126,7 @@ public final class PlacementPlanner {
     }
 
     public static Placement retire(Placement placement, int router) {
-        PlacementPlanner plan = new PlacementPlanner(placement);
+        PlacementPlanner plan = moving(placement);
         plan.requireKnown(router);
         Placement.Member member = plan.routers.get(router);
         if (member.retired()) {
@@ -144,7 +148,7 @@ public final class PlacementPlanner {
         if (replicas == now) {
             return placement;
         }
-        PlacementPlanner plan = new PlacementPlanner(placement);
+        PlacementPlanner plan = moving(placement);
         require(replicas > now, "each shard has " + now + " replicas, and that cannot be lowered");
         require(replicas % 2 == 1, "replicas must be odd, not " + replicas);
         require(replicas <= RAISED_MAX, "replicas can be raised only from 3 to " + RAISED_MAX);
@@ -154,6 +158,36 @@ public final class PlacementPlanner {
             }
         }
         return plan.result();
+    }
+
+    /**
+     * Adds shards until there are so many. Each goes to the routers with the fewest replicas, as far as the zones allow. No other
+     * shard's replicas or lead move.
+     */
+    public static Placement addShards(Placement placement, int total, boolean reserved, Predicate<Integer> running) {
+        if (total <= placement.shards().size()) {
+            ShardPlacement.Added last = placement.shard(total - 1).added();
+            require(
+                    total < placement.shards().size() || last == null || last.reserved() == reserved,
+                    "shard " + (total - 1) + " has already been added, and is "
+                            + (reserved ? "not reserved" : "reserved"));
+            return placement;
+        }
+        require(
+                total <= Membership.GROWN_SHARDS_MAX,
+                "a cluster can grow to at most " + Membership.GROWN_SHARDS_MAX + " shards");
+        PlacementPlanner plan = new PlacementPlanner(placement);
+        List<Integer> up = plan.active().stream().filter(running).toList();
+        int replicas = placement.shard(0).goal().size();
+        List<Integer> goal = new ArrayList<>();
+        while (goal.size() < replicas) {
+            goal.add(plan.bestBeside(goal, replicas, up));
+        }
+        goal.sort(Comparator.comparingLong(plan::leadsOf));
+        List<ShardPlacement> shards = new ArrayList<>(placement.shards());
+        shards.add(ShardPlacement.toFound(goal, reserved));
+        return addShards(
+                new Placement(placement.lineage(), placement.routers(), List.copyOf(shards)), total, reserved, running);
     }
 
     private void admit(int number, Placement.Member member) {

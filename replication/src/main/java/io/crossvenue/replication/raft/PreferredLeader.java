@@ -14,7 +14,7 @@ public final class PreferredLeader {
     private int waitBeats;
     private int readyBeats;
 
-    /** @param cold whether this process would lead slowly, with code that is not compiled yet */
+    /** @param cold whether it should not ask, as when this process would lead slowly, with code that is not compiled yet */
     public PreferredLeader(ReplicaGroup group, BooleanSupplier cold) {
         this.cold = cold;
         this.group = group;
@@ -26,9 +26,7 @@ public final class PreferredLeader {
 
     /** Returns true if it is time to ask. Each request doubles the wait, so an unsteady router is soon left alone. */
     boolean beat(boolean readyFollower) {
-        // With one shard there is nothing to spread, and any change of leader costs a moment of trading.
-        boolean firstChoice = group.placement().firstChoice() == group.self()
-                && group.membership().shards() > 1;
+        boolean firstChoice = group.placement().firstChoice() == group.self();
         readyBeats = readyFollower && firstChoice && !cold.getAsBoolean() ? readyBeats + 1 : 0;
         if (readyBeats < waitBeats) {
             return false;

@@ -60,7 +60,7 @@ class MicroRaftNodeTest {
                 folder,
                 new DiskWorker(host, loop, "files"),
                 new Witness(host.memory(), Path.of("/shm"), "TESTTEST", 0, 0),
-                new SyncTimes(1),
+                new SyncTimes(),
                 format.emptyLog(),
                 folder.install(new ReplicaCopy(Snapshot.NONE, format.emptyLog()), 0));
         Applier applier = new Applier(

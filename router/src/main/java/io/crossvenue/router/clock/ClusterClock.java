@@ -13,7 +13,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.IntStream;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Asks the other routers what their wall clocks read, and answers them in turn. */
 public final class ClusterClock {
@@ -24,7 +24,7 @@ public final class ClusterClock {
     private final Membership membership;
     private final Set<Link> sources = new LinkedHashSet<>();
     private final Map<Integer, PeerClock> others = new HashMap<>();
-    private final List<MajorityClock> shards;
+    private final Map<Integer, MajorityClock> shards = new ConcurrentHashMap<>();
     private final MajorityClock cluster;
     private final WrongClocks wrong = new WrongClocks();
     private final RouterContact contact;
@@ -47,9 +47,7 @@ public final class ClusterClock {
         this.membership = membership;
         placement = membership.firstPlacement();
         contact = new RouterContact(loop::nowNs);
-        shards = IntStream.range(0, membership.shards())
-                .mapToObj(shard -> new MajorityClock(loop))
-                .toList();
+
         cluster = new MajorityClock(loop);
         update();
     }
@@ -64,7 +62,7 @@ public final class ClusterClock {
 
     /** The time that a majority of a shard's replicas have reached. */
     public MajorityClock ofShard(int shard) {
-        return shards.get(shard);
+        return shards.computeIfAbsent(shard, added -> new MajorityClock(loop));
     }
 
     /** The time that a majority of all routers have reached. It is always known, if only from those in reach. */
@@ -113,11 +111,11 @@ public final class ClusterClock {
         if (all.size() <= routers / 2) {
             cluster.makeDo(all.get((all.size() - 1) / 2));
         }
-        for (int shard = 0; shard < shards.size(); shard++) {
+        for (int shard = 0; shard < placement.shards().size(); shard++) {
             List<Integer> replicas = placement.replicasOf(shard);
             List<Long> heard =
                     replicas.stream().filter(best::containsKey).map(best::get).toList();
-            shards.get(shard).agree(heard, replicas.size(), cluster.agreedOffsetMicros());
+            ofShard(shard).agree(heard, replicas.size(), cluster.agreedOffsetMicros());
         }
     }
 

@@ -23,10 +23,10 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** A front's calls about the desk: changing it on every shard, and making sure that its own copy is not behind. */
 final class DeskCalls {
@@ -34,14 +34,12 @@ final class DeskCalls {
 
     private final Loop loop;
     private final RandomGenerator random;
-    private final int shards;
+    private final IntSupplier shards;
     private final Leaders leaders;
     private final DeskView view;
     private final LongSupplier clockMicros;
-    private boolean confirming;
-
-    /** For those who asked while a confirmation was under way, and so cannot rely on it. */
-    private @Nullable CompletableFuture<Desk> nextConfirmation;
+    private final SharedQuestion<Desk> confirmation = new SharedQuestion<>(this::askAnyLeader);
+    private final SharedQuestion<Desk> newest = new SharedQuestion<>(this::askShard0);
 
     /** The way to the shards' leaders. */
     interface Leaders {
@@ -52,7 +50,13 @@ final class DeskCalls {
         }
     }
 
-    DeskCalls(Loop loop, RandomGenerator random, int shards, Leaders leaders, DeskView view, LongSupplier clockMicros) {
+    DeskCalls(
+            Loop loop,
+            RandomGenerator random,
+            IntSupplier shards,
+            Leaders leaders,
+            DeskView view,
+            LongSupplier clockMicros) {
         this.loop = loop;
         this.random = random;
         this.shards = shards;
@@ -70,7 +74,7 @@ final class DeskCalls {
         }
         long token = tokenOf(by, change, timing);
         DeskDelivery delivery = new DeskDelivery(loop, shards, leaders);
-        if (DeskStop.fits(change) && shards > 1) {
+        if (DeskStop.fits(change) && shards.getAsInt() > 1) {
             LastWord lastWord = new LastWord(timing, clockMicros.getAsLong());
             DeskStop stop = new DeskStop(token, by, lastWord.date(), view.desk().revision(), change);
             delivery.orStraight(stop, timing, () -> checkStop(change, lastWord));
@@ -134,7 +138,7 @@ final class DeskCalls {
         for (int from = 0; from < contracts.size(); from += DeskChanges.SLICE_ROWS) {
             Call slice = new Call.CheckListings(
                     List.copyOf(contracts.subList(from, Math.min(from + DeskChanges.SLICE_ROWS, contracts.size()))));
-            checked = checked.thenCompose(earlier -> Futures.all(IntStream.range(0, shards)
+            checked = checked.thenCompose(earlier -> Futures.all(IntStream.range(0, shards.getAsInt())
                     .mapToObj(shard -> leaders.call(shard, "", slice))
                     .toList()));
         }
@@ -143,24 +147,27 @@ final class DeskCalls {
 
     /** See {@link Front#confirmDesk}. */
     CompletableFuture<Desk> confirm() {
-        CompletableFuture<Desk> confirmed = nextConfirmation == null ? new CompletableFuture<>() : nextConfirmation;
-        nextConfirmation = confirmed;
-        confirmNext();
-        return confirmed;
+        return confirmation.ask();
+    }
+
+    /** The same, with the changes that have yet to reach every shard too, unless shard 0 is away. */
+    CompletableFuture<Desk> confirmNewest() {
+        return newest.ask();
+    }
+
+    private CompletableFuture<Desk> askShard0() {
+        return leaders.call(0, "", new Call.ShowDesk())
+                .thenApply(at -> view.desk())
+                .exceptionallyCompose(away -> confirm());
     }
 
     /**
      * A change is answered only once every shard has it, so any one leader will do, unless it may have lost changes. The
      * answer reaches this class only once the front has that leader's desk.
      */
-    @SuppressWarnings("FutureReturnValueIgnored")
-    private void confirmNext() {
-        CompletableFuture<Desk> confirmed = nextConfirmation;
-        if (confirming || confirmed == null) {
-            return;
-        }
-        confirming = true;
-        nextConfirmation = null;
+    private CompletableFuture<Desk> askAnyLeader() {
+        CompletableFuture<Desk> confirmed = new CompletableFuture<>();
+        int shards = this.shards.getAsInt();
         List<CompletableFuture<Notice.DeskAt>> answers = IntStream.range(0, shards)
                 .mapToObj(shard -> leaders.call(shard, "", new Call.ShowDesk()))
                 .toList();
@@ -179,10 +186,7 @@ final class DeskCalls {
             refusals.add(refusal);
             judge.run();
         }));
-        confirmed.whenComplete((current, failure) -> {
-            confirming = false;
-            confirmNext();
-        });
+        return confirmed;
     }
 
     static Refusal cannotTell(String why) {

@@ -8,10 +8,12 @@ import io.crossvenue.platform.Loop;
 import io.crossvenue.router.call.Call;
 import io.crossvenue.router.call.Notice;
 import io.crossvenue.router.call.Timing;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -25,24 +27,27 @@ final class DeskDelivery {
 
     private final Loop loop;
     private final DeskCalls.Leaders leaders;
-    private final boolean[] has;
+    private final IntSupplier shards;
+    private boolean[] has;
 
     /** By shard: the calls that may yet bring the change there. */
-    private final int[] open;
+    private int[] open;
 
     private final CompletableFuture<DeskVersion> done = new CompletableFuture<>();
     private DeskVersion saved = DeskVersion.NONE;
     private Runnable goStraight = () -> {};
     private Runnable stopOthers = () -> {};
+    private @Nullable IntFunction<CompletableFuture<Notice.DeskAt>> lastCall;
 
     /** The first, unless a later one leaves more in doubt. */
     private @Nullable Refusal trouble;
 
-    DeskDelivery(Loop loop, int shards, DeskCalls.Leaders leaders) {
+    DeskDelivery(Loop loop, IntSupplier shards, DeskCalls.Leaders leaders) {
         this.loop = loop;
         this.leaders = leaders;
-        has = new boolean[shards];
-        open = new int[shards];
+        this.shards = shards;
+        has = new boolean[shards.getAsInt()];
+        open = new int[has.length];
     }
 
     /** @param check fails with the refusal that shard 0 would give, as far as this front can tell */
@@ -93,8 +98,22 @@ final class DeskDelivery {
     }
 
     private void askOthers(IntFunction<CompletableFuture<Notice.DeskAt>> call) {
-        List<Integer> lacking =
-                shards(false).stream().filter(shard -> shard != 0).toList();
+        lastCall = call;
+        ask(shards(false).stream().filter(shard -> shard != 0).toList(), call);
+    }
+
+    /** An answer may show that a shard has been added, which needs the change too. */
+    private void includeAdded() {
+        List<Integer> added =
+                IntStream.range(has.length, shards.getAsInt()).boxed().toList();
+        has = Arrays.copyOf(has, shards.getAsInt());
+        open = Arrays.copyOf(open, has.length);
+        if (lastCall != null) {
+            ask(added, lastCall);
+        }
+    }
+
+    private void ask(List<Integer> lacking, IntFunction<CompletableFuture<Notice.DeskAt>> call) {
         lacking.forEach(shard -> open[shard]++);
         for (int shard : lacking) {
             Futures.when(
@@ -117,6 +136,7 @@ final class DeskDelivery {
     }
 
     private void answered(int shard) {
+        includeAdded();
         open[shard]--;
         List<Integer> lacking = shards(false);
         if (lacking.isEmpty()) {

@@ -3,6 +3,7 @@ package io.crossvenue.router.front;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskStop;
+import io.crossvenue.core.desk.Shards;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.router.call.Call;
 import java.util.ArrayList;
@@ -20,7 +21,9 @@ final class DeskView {
     private static final long RELAY_EVERY_NS = 100 * Time.MILLIS;
 
     private final Loop loop;
+    private final ShardClients clients;
     private final List<ShardClient> shards;
+    private final int foundingShards;
     private final List<Runnable> listeners = new ArrayList<>();
 
     /** The shards that have yet to answer their last relay. */
@@ -30,13 +33,30 @@ final class DeskView {
     private final Set<ShardClient> reopening = new HashSet<>();
 
     private Desk desk = Desk.EMPTY;
+    private Shards placing;
     private boolean knowsKeys;
     private boolean relaying;
 
-    DeskView(Loop loop, List<ShardClient> shards) {
+    DeskView(Loop loop, ShardClients clients) {
         this.loop = loop;
-        this.shards = shards;
-        shards.forEach(shard -> shard.links.watch(this::roleHeard));
+        this.clients = clients;
+        shards = clients.open();
+        foundingShards = shards.size();
+        placing = new Shards(foundingShards, desk);
+        watchAll();
+        clients.onOpened(this::watchAll);
+    }
+
+    /** A replica tells of an added shard before any answer, so a call for all shards never ends without it. */
+    private void watchAll() {
+        shards.forEach(shard -> shard.links.watch(stops -> {
+            clients.opened(shard.links.shardsTold());
+            roleHeard(stops);
+        }));
+    }
+
+    Shards shards() {
+        return placing;
     }
 
     Desk desk() {
@@ -81,9 +101,11 @@ final class DeskView {
 
     private void show(Desk newer) {
         desk = newer;
+        placing = new Shards(foundingShards, newer);
+        clients.opened(placing.count());
         // The listeners end what revoked keys had open, before the shards pass on what they held back.
         List.copyOf(listeners).forEach(Runnable::run);
-        shards.forEach(shard -> shard.links.deskHeard(newer));
+        clients.deskHeard(newer);
         judge();
         relaySoon();
     }

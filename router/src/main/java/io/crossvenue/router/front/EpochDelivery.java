@@ -8,7 +8,6 @@ import io.crossvenue.platform.Loop;
 import io.crossvenue.router.call.Call;
 import io.crossvenue.router.call.Notice;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -36,12 +35,12 @@ final class EpochDelivery {
 
     /** Runs the task once each shard has the epoch, or has been waited for long enough. */
     void spread(SessionEpoch epoch, Runnable then) {
-        List<Integer> others = IntStream.range(1, dispatch.count()).boxed().toList();
-        if (others.isEmpty()) {
+        if (dispatch.count() == 1) {
             then.run();
             return;
         }
-        ShardTally tally = new ShardTally(others, shard -> send(shard, epoch));
+        ShardTally tally = new ShardTally(
+                () -> IntStream.range(1, dispatch.count()).boxed().toList(), shard -> send(shard, epoch));
         var patience = loop.schedule(WAIT_NS, tally::stopWaiting);
         Runnable goOn = () -> {
             patience.cancel();

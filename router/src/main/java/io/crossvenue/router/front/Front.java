@@ -8,6 +8,7 @@ import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.DeskVersion;
+import io.crossvenue.core.desk.Shards;
 import io.crossvenue.core.desk.Trader;
 import io.crossvenue.core.gateway.VenueFunds;
 import io.crossvenue.core.history.IntactStarts;
@@ -82,7 +83,17 @@ public interface Front {
         return clockMicros();
     }
 
+    /** By this front's {@link #desk}. */
+    default Shards shards() {
+        return new Shards(1, desk());
+    }
+
     int shardOf(String contract);
+
+    /** It holds even once the contract's name has been freed. */
+    default int shardOf(Order order) {
+        return shardOf(order.key().contract());
+    }
 
     /** The timing of a change that its caller has just thought of. Those of one front follow each other. */
     default Timing now() {

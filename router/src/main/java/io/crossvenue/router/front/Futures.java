@@ -35,6 +35,15 @@ final class Futures {
         return all;
     }
 
+    static <T, R> CompletableFuture<R> then(CompletableFuture<T> future, Function<T, CompletableFuture<R>> next) {
+        CompletableFuture<R> last = future.newIncompleteFuture();
+        when(
+                future,
+                value -> when(next.apply(value), last::complete, last::completeExceptionally),
+                last::completeExceptionally);
+        return last;
+    }
+
     static <T, R> CompletableFuture<R> map(CompletableFuture<T> future, Function<T, R> change) {
         CompletableFuture<R> mapped = future.newIncompleteFuture();
         Futures.when(future, value -> mapped.complete(change.apply(value)), mapped::completeExceptionally);

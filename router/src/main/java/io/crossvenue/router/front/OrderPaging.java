@@ -9,7 +9,6 @@ import io.crossvenue.core.session.StreamPosition;
 import io.crossvenue.router.call.Call;
 import io.crossvenue.router.call.Notice;
 import io.crossvenue.router.front.Front.Page;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -20,21 +19,26 @@ final class OrderPaging {
     private static final int PAGE_MAX = 1_000;
 
     private final ShardDispatch dispatch;
+    private final int foundingShards;
 
     OrderPaging(ShardDispatch dispatch) {
         this.dispatch = dispatch;
+        foundingShards = dispatch.count();
     }
 
     CompletableFuture<Page> page(Cursor from, long start, int limit, Function<Long, Call> call, Pages.Join join) {
         try {
             Refusal.require(limit >= 1 && limit <= PAGE_MAX, "limit must be from 1 to " + PAGE_MAX);
-            List<Long> positions = positions(from, start);
-            List<CompletableFuture<Notice.Many>> parts = IntStream.range(0, dispatch.count())
-                    .mapToObj(shard -> orders(shard, call.apply(positions.get(shard))))
-                    .toList();
-            return map(Futures.all(parts), all -> {
-                Page page =
-                        join.of(positions, all.stream().map(Notice.Many::orders).toList(), limit);
+            check(from, start);
+            CompletableFuture<List<Notice.Many>> parts = dispatch.everyShard(
+                    from.positions().size(), shard -> orders(shard, call.apply(at(from, start, shard))));
+            return map(parts, all -> {
+                Page page = join.of(
+                        IntStream.range(0, all.size())
+                                .mapToObj(shard -> at(from, start, shard))
+                                .toList(),
+                        all.stream().map(Notice.Many::orders).toList(),
+                        limit);
                 return new Page(
                         page.orders(),
                         page.next(),
@@ -47,29 +51,38 @@ final class OrderPaging {
 
     CompletableFuture<Page> find(String by, OrderFilter filter, Cursor from, int limit) {
         try {
-            List<Long> positions = positions(from, Long.MAX_VALUE);
-            List<CompletableFuture<Notice.Matches>> parts = dispatch.numbers().stream()
-                    .map(shard -> dispatch.read(
+            check(from, Long.MAX_VALUE);
+            CompletableFuture<List<Notice.Matches>> parts = dispatch.everyShard(
+                    from.positions().size(),
+                    shard -> dispatch.read(
                             shard,
                             by,
-                            new Call.Find(filter, positions.get(shard), limit),
+                            new Call.Find(filter, at(from, Long.MAX_VALUE, shard), limit),
                             ShardReads.CONFIRMED,
-                            Notice.Matches.class::cast))
-                    .toList();
-            return map(Futures.all(parts), all -> Pages.matches(all, limit));
+                            Notice.Matches.class::cast));
+            return map(parts, all -> Pages.matches(all, limit));
         } catch (Refusal refusal) {
             return CompletableFuture.failedFuture(refusal);
         }
     }
 
-    List<Long> positions(Cursor from, long start) {
+    /** A cursor may be from before a shard was added, or from a router that heard of one sooner. */
+    void check(Cursor from, long start) {
+        int shards = from.positions().size();
         Refusal.require(
                 from.positions().isEmpty()
-                        || (from.positions().size() == dispatch.count()
+                        || (shards >= foundingShards
+                                && shards <= dispatch.placed()
                                 && from.positions().stream()
                                         .allMatch(each -> each >= 0 || start == StreamPosition.FROM_NOW)),
                 "cursor is not one that this cluster gave out");
-        return from.positions().isEmpty() ? Collections.nCopies(dispatch.count(), start) : from.positions();
+    }
+
+    /** A shard that the cursor lacks had no order when the cursor was given, so its position was 0. */
+    private static long at(Cursor from, long start, int shard) {
+        return from.positions().isEmpty()
+                ? start
+                : shard < from.positions().size() ? from.positions().get(shard) : 0;
     }
 
     private CompletableFuture<Notice.Many> orders(int shard, Call call) {

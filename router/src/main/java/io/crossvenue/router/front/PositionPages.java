@@ -22,17 +22,15 @@ final class PositionPages {
     static CompletableFuture<Front.PositionPage> read(
             ShardDispatch dispatch, Call query, String contract, List<Integer> outOfReach) {
         return Futures.map(
-                Futures.all(dispatch.numbers().stream()
-                        .map(shard -> {
-                            boolean needed = contract.isEmpty() || shard == dispatch.shardOf(contract);
-                            if (!needed && outOfReach.contains(shard)) {
-                                return CompletableFuture.completedFuture(UNREAD);
-                            }
-                            CompletableFuture<Notice.PositionsAre> part = dispatch.read(
-                                    shard, "", query, ShardReads.CONFIRMED, Notice.PositionsAre.class::cast);
-                            return needed ? part : part.exceptionally(failure -> UNREAD);
-                        })
-                        .toList()),
+                dispatch.everyShard(0, shard -> {
+                    boolean needed = contract.isEmpty() || shard == dispatch.shardOf(contract);
+                    if (!needed && outOfReach.contains(shard)) {
+                        return CompletableFuture.completedFuture(UNREAD);
+                    }
+                    CompletableFuture<Notice.PositionsAre> part =
+                            dispatch.read(shard, "", query, ShardReads.CONFIRMED, Notice.PositionsAre.class::cast);
+                    return needed ? part : part.exceptionally(failure -> UNREAD);
+                }),
                 PositionPages::join);
     }
 

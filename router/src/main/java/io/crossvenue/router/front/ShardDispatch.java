@@ -3,7 +3,6 @@ package io.crossvenue.router.front;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.Refusal.Kind;
 import io.crossvenue.core.order.OrderIds;
-import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.replication.peer.Peers;
 import io.crossvenue.router.call.Call;
 import io.crossvenue.router.call.Notice;
@@ -11,40 +10,63 @@ import io.crossvenue.router.call.Timing;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Passes one front's calls and reads to their shards, once the front knows its cluster and its traders' keys. */
 final class ShardDispatch {
-    private final List<ShardClient> shards;
+    private final ShardClients shards;
     private final DeskView view;
     private String cluster = "";
 
-    ShardDispatch(List<ShardClient> shards, DeskView view) {
+    ShardDispatch(ShardClients shards, DeskView view) {
         this.shards = shards;
         this.view = view;
     }
 
     void link(String identity, Peers peers, ClusterFront.OwnReplicas own) {
         cluster = identity;
-        shards.forEach(shard -> shard.link(peers, own));
+        shards.link(shard -> shard.link(peers, own));
     }
 
+    /** Of the open shards. */
     int count() {
-        return shards.size();
+        return shards.open().size();
+    }
+
+    /** With those that are being added. */
+    int placed() {
+        return shards.placed().size();
     }
 
     int shardOf(String contract) {
-        return OrderIds.shardOfContract(contract, shards.size());
+        return view.shards().of(contract);
     }
 
     List<Integer> numbers() {
-        return IntStream.range(0, shards.size()).boxed().toList();
+        return IntStream.range(0, count()).boxed().toList();
     }
 
-    int shardOf(OrderRef order) {
-        return order instanceof OrderRef.ByKey byKey
-                ? shardOf(byKey.key().contract())
-                : OrderIds.shardOfOrder(cluster, ((OrderRef.ById) order).orderId());
+    int shardOfOrder(String orderId) {
+        return OrderIds.shardOfOrder(cluster, orderId);
+    }
+
+    /**
+     * Gathers an answer from each open shard, and from those that the answers show to have opened.
+     *
+     * @param least how many to ask even if fewer are known to be open
+     */
+    <T> CompletableFuture<List<T>> everyShard(int least, IntFunction<CompletableFuture<T>> ask) {
+        return gather(List.of(), Math.max(least, count()), ask);
+    }
+
+    private <T> CompletableFuture<List<T>> gather(List<T> heard, int end, IntFunction<CompletableFuture<T>> ask) {
+        return Futures.then(
+                Futures.all(IntStream.range(heard.size(), end).mapToObj(ask).toList()), more -> {
+                    List<T> all = Stream.concat(heard.stream(), more.stream()).toList();
+                    return count() > end ? gather(all, count(), ask) : CompletableFuture.completedFuture(all);
+                });
     }
 
     CompletableFuture<Front.Accepted> one(int shard, String by, Call call, Timing timing) {
@@ -60,8 +82,7 @@ final class ShardDispatch {
     }
 
     <N extends Notice> CompletableFuture<List<N>> callEveryShard(Call call, Class<N> answer) {
-        return Futures.all(
-                numbers().stream().map(shard -> call(shard, "", call, answer)).toList());
+        return everyShard(0, shard -> call(shard, "", call, answer));
     }
 
     <T> CompletableFuture<T> read(int shard, String by, Call query, long version, Function<Notice, T> result) {
@@ -69,20 +90,18 @@ final class ShardDispatch {
     }
 
     <N extends Notice> CompletableFuture<List<N>> readEveryShard(Call query, Class<N> answer) {
-        return Futures.all(numbers().stream()
-                .map(shard -> read(shard, "", query, ShardReads.CONFIRMED, answer::cast))
-                .toList());
+        return everyShard(0, shard -> read(shard, "", query, ShardReads.CONFIRMED, answer::cast));
     }
 
     <T> CompletableFuture<T> on(int shard, String by, Function<ShardClient, CompletableFuture<T>> request) {
         if (cluster.isEmpty()) {
             return CompletableFuture.failedFuture(
                     new Refusal(Kind.UNAVAILABLE, "this router is still recovering from its peers"));
-        } else if (shard < 0 || shard >= shards.size()) {
+        } else if (shard < 0 || shard >= placed()) {
             return CompletableFuture.failedFuture(new Refusal(Kind.NOT_FOUND, "unknown order"));
         } else if (!view.knowsKeys() && view.desk().trader(by) != null) {
             return CompletableFuture.failedFuture(DeskCalls.cannotTell(view.doubt()));
         }
-        return request.apply(shards.get(shard));
+        return request.apply(shards.placed().get(shard));
     }
 }

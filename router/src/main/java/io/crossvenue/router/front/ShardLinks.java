@@ -36,6 +36,7 @@ final class ShardLinks {
     private long newestAtLastCheck;
     private long dueVersion;
     private long seenVersion;
+    private int shardsTold;
     private Consumer<List<DeskStop>> watcher = stops -> {};
 
     /** Hears the replicas. */
@@ -116,6 +117,11 @@ final class ShardLinks {
     /** The newest version that a sound replica had applied when one last spoke; 0 if none has. */
     long seenVersion() {
         return seenVersion;
+    }
+
+    /** The most open shards that a replica has told of. */
+    int shardsTold() {
+        return shardsTold;
     }
 
     List<LinkedReplica> replicas() {
@@ -260,6 +266,7 @@ final class ShardLinks {
             LinkedReplica from = replica;
             boolean wasClosed = from.role().reopening();
             from.announced(role);
+            shardsTold = Math.max(shardsTold, role.shards());
             if (from.equals(leader) && role.reopening() != wasClosed) {
                 listener.leaderOpenedOrClosed();
             }

@@ -6,20 +6,33 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Gathers the answers to one change that each of several shards saves for itself. It succeeds only if all have. */
 final class ShardTally {
     private final CompletableFuture<Void> outcome = new CompletableFuture<>();
     private final SortedSet<Integer> with = new TreeSet<>();
-    private final SortedSet<Integer> without;
+    private final SortedSet<Integer> without = new TreeSet<>();
+    private final Supplier<List<Integer>> shards;
+    private final IntFunction<CompletableFuture<?>> ask;
     private int unanswered;
     private @Nullable Refusal trouble;
 
-    ShardTally(List<Integer> shards, IntFunction<CompletableFuture<?>> ask) {
-        without = new TreeSet<>(shards);
-        unanswered = shards.size();
-        for (int shard : shards) {
+    /** @param shards may grow, since an answer can show that a shard has been added */
+    ShardTally(Supplier<List<Integer>> shards, IntFunction<CompletableFuture<?>> ask) {
+        this.shards = shards;
+        this.ask = ask;
+        askTheRest();
+    }
+
+    private void askTheRest() {
+        List<Integer> rest = shards.get().stream()
+                .filter(shard -> !with.contains(shard) && !without.contains(shard))
+                .toList();
+        without.addAll(rest);
+        unanswered += rest.size();
+        for (int shard : rest) {
             Futures.when(ask.apply(shard), saved -> saved(shard), this::refused);
         }
     }
@@ -51,6 +64,9 @@ final class ShardTally {
     }
 
     private void answered() {
+        if (unanswered == 1) {
+            askTheRest();
+        }
         if (--unanswered == 0) {
             conclude();
         }

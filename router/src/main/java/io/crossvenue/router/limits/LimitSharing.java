@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 
 /**
@@ -32,7 +33,7 @@ public final class LimitSharing {
     private final Time time;
     private final Executor term;
     private final int shard;
-    private final int shards;
+    private final IntSupplier shards;
     private final Map<String, SessionTurns> sessions = new TreeMap<>();
     private final List<Gateway> gateways = new ArrayList<>();
 
@@ -40,9 +41,10 @@ public final class LimitSharing {
     private final Map<Integer, Long> unanswered = new HashMap<>();
 
     private int lastAsked;
+    private boolean started;
 
     /** The executor runs a task on the shard's thread, unless the leader's term has ended */
-    public LimitSharing(LimitExchange exchange, Time time, Executor term, int shard, int shards) {
+    public LimitSharing(LimitExchange exchange, Time time, Executor term, int shard, IntSupplier shards) {
         this.exchange = exchange;
         this.time = time;
         this.term = term;
@@ -54,7 +56,12 @@ public final class LimitSharing {
     public void add(Gateway gateway, SessionTurns turns) {
         sessions.put(gateway.terms().name(), turns);
         gateways.add(gateway);
-        if (gateways.size() == 1 && shards > 1) {
+    }
+
+    /** Call it whenever a venue or a shard may have been added. */
+    public void start() {
+        if (!started && !gateways.isEmpty() && shards.getAsInt() > 1) {
+            started = true;
             exchange.join(shard, this);
             time.after(SESSIONS_EVERY_NS, this::takeTurns);
             time.after(ASK_EVERY_NS, this::ask);
@@ -87,7 +94,7 @@ public final class LimitSharing {
         if (!standings.isEmpty()) {
             exchange.ask(new LimitMessage.Sessions(
                     shard,
-                    IntStream.range(0, shards)
+                    IntStream.range(0, shards.getAsInt())
                             .filter(other -> other != shard)
                             .boxed()
                             .toList(),
@@ -108,8 +115,8 @@ public final class LimitSharing {
         }
         long nowNs = time.nowNs();
         unanswered.values().removeIf(askedNs -> nowNs - askedNs > ANSWER_WITHIN_NS);
-        List<Integer> asked = IntStream.rangeClosed(lastAsked + 1, lastAsked + shards)
-                .mapToObj(other -> other % shards)
+        List<Integer> asked = IntStream.rangeClosed(lastAsked + 1, lastAsked + shards.getAsInt())
+                .mapToObj(other -> other % shards.getAsInt())
                 .filter(other -> other != shard && !unanswered.containsKey(other))
                 .limit(ASKED_MAX)
                 .toList();
@@ -123,7 +130,7 @@ public final class LimitSharing {
     private LimitMessage spare(LimitMessage.Wanted wanted) {
         Map<String, Double> messages = new TreeMap<>();
         eachShare((name, share) -> messages.put(
-                name, share.give(wanted.levels().getOrDefault(name, 1.0), Math.min(shards, ASKED_MAX + 1))));
+                name, share.give(wanted.levels().getOrDefault(name, 1.0), Math.min(shards.getAsInt(), ASKED_MAX + 1))));
         messages.values().removeIf(given -> given == 0);
         return new LimitMessage.Spared(shard, List.of(wanted.from()), wanted.askedNs(), messages);
     }

@@ -56,10 +56,9 @@ final class DeskFollower {
 
     /**
      * Exchanges newer revisions with the other routers, so that they reach a shard which was away while shard 0 is down.
-     *
-     * @param atOnce otherwise this router offers its copy only once it has found shard 0 behind
+     * This router offers its own copy once it has found shard 0 behind, or after {@link #offerToOthers}.
      */
-    void share(Peers peers, int self, boolean atOnce) {
+    void share(Peers peers, int self) {
         String service = DeskNews.service(DeskNews.COPY);
         peers.serve(service, loop, () -> source(DeskNews.COPY));
         startOffering = () -> {
@@ -68,12 +67,9 @@ final class DeskFollower {
             // The one who offers dials, since a router that has yet to be added takes calls, and nobody dials it.
             peers.keepLinked(now -> Placement.without(now.inUse(), self), service, loop, router -> own.accept());
         };
-        if (atOnce) {
-            offerToOthers();
-        }
     }
 
-    private void offerToOthers() {
+    void offerToOthers() {
         Runnable start = startOffering;
         startOffering = () -> {};
         start.run();

@@ -47,7 +47,7 @@ final class Pull {
         kill.start(operator);
         begun = true;
         if (report().done()) {
-            sessions = IntStream.range(0, context.settings().membership().shards())
+            sessions = IntStream.range(0, context.shardsPlaced().get())
                     .boxed()
                     .flatMap(shard -> context.settings().venues().stream().map(venue -> logOn(cluster, shard, venue)))
                     .toList();
@@ -63,9 +63,7 @@ final class Pull {
     }
 
     private Stream<PullReport.Session> unreachable() {
-        return IntStream.range(0, context.settings().membership().shards())
-                .boxed()
-                .flatMap(this::unreachable);
+        return IntStream.range(0, context.shardsPlaced().get()).boxed().flatMap(this::unreachable);
     }
 
     private Stream<PullReport.Session> unreachable(int shard) {
@@ -88,7 +86,7 @@ final class Pull {
                 terms,
                 cluster,
                 shard,
-                context.settings().membership().shards(),
+                context.shardsPlaced().get(),
                 venue.adapter(),
                 context.dialer(
                         loop,

@@ -468,7 +468,8 @@ class ShardClientTest {
                         DeskVersion.NONE,
                         reopening,
                         false,
-                        List.of()));
+                        List.of(),
+                        1));
             }
         }
 

@@ -51,8 +51,8 @@ final class OwnRouter implements LocalRouter, LocalRouter.FaultHooks {
     }
 
     @Override
-    public int shards() {
-        return config.membership(id).shards();
+    public void requireSessions(int shards) {
+        config.requireSessions(shards);
     }
 
     @Override

@@ -33,7 +33,7 @@ public final class Reporter {
     private final MessageSink sink;
     private final Answers answers;
     private final ReportedOrders reportedOrders;
-    private final ToIntFunction<String> shardOf;
+    private final ToIntFunction<Order> shardOf;
     private final boolean dropCopy;
     /** The stream began from a cursor, and so passes over open orders that have not changed. */
     private final boolean resumed;
@@ -53,7 +53,7 @@ public final class Reporter {
             Answers answers,
             ReportedOrders reportedOrders,
             Cursor from,
-            ToIntFunction<String> shardOf,
+            ToIntFunction<Order> shardOf,
             boolean dropCopy) {
         this.dropCopy = dropCopy;
         this.sink = sink;
@@ -144,8 +144,7 @@ public final class Reporter {
 
     /** Drops the orders that neither the stream nor an answer on its way can bring up again. */
     public void forget() {
-        reportedOrders.forget(
-                order -> told.covers(shardOf.applyAsInt(order.key().contract()), order.version()));
+        reportedOrders.forget(order -> told.covers(shardOf.applyAsInt(order), order.version()));
     }
 
     /**
@@ -201,7 +200,7 @@ public final class Reporter {
         Order before = reported == null ? null : reported.order();
         List<ExecutionReport> reports;
         if (reported == null) {
-            int shard = shardOf.applyAsInt(order.key().contract());
+            int shard = shardOf.applyAsInt(order);
             reported = new ReportedOrder(order);
             reports = reported.begin(version -> known.covers(shard, version));
         } else {

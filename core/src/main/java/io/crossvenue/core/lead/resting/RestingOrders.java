@@ -16,6 +16,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntSupplier;
 
 /** Keeps an eye on the books for orders that wait for size, and on the clock for their expiry and their release. */
 public final class RestingOrders implements PatientOrders {
@@ -37,7 +38,7 @@ public final class RestingOrders implements PatientOrders {
             Decisions decisions,
             OrderReleases releases,
             Time time,
-            int shards) {
+            IntSupplier shards) {
         this.releases = releases;
         this.liquidity = liquidity;
         this.time = time;

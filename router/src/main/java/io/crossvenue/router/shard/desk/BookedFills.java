@@ -218,8 +218,7 @@ public final class BookedFills {
     }
 
     private boolean isOfThisShard(Adjustment adjustment) {
-        int shards = context.settings().membership().shards();
-        return OrderIds.shardOfContract(adjustment.contract(), shards)
+        return context.shards(term.leader.ahead().desk()).of(adjustment.contract())
                 == committed.ids().shard();
     }
 

@@ -99,7 +99,8 @@ public final class ContractChecks {
                         checkHeld(next, use.knowing(venue -> lastFilled.apply(new Place(next.name(), venue))))));
         term.leader.propose(new PositionCommand.AwaitRelisting(
                 proposed.stream()
-                        .filter(next -> market.keeps(next.name()) && Relisting.swapsListing(ahead().desk(), next))
+                        .filter(next -> market.keeps(ahead().desk(), next.name())
+                                && Relisting.swapsListing(ahead().desk(), next))
                         .map(Contract::name)
                         .toList(),
                 EDIT_MICROS_MAX));
@@ -151,7 +152,8 @@ public final class ContractChecks {
     private Optional<SymbolUse> useIfRelisted(Contract next) {
         Desk desk = ahead().desk();
         return Optional.ofNullable(desk.contract(next.name()))
-                .filter(old -> market.keeps(old.name()) && !next.listings().equals(old.listings()))
+                .filter(old ->
+                        market.keeps(desk, old.name()) && !next.listings().equals(old.listings()))
                 .map(old -> ahead().positions().symbolUse(desk, old, term.wallMicros() - retentionMillis * 1_000));
     }
 

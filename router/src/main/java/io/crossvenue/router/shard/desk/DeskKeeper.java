@@ -12,6 +12,7 @@ import io.crossvenue.core.desk.DeskRows;
 import io.crossvenue.core.desk.DeskStop;
 import io.crossvenue.core.desk.DeskVersion;
 import io.crossvenue.core.desk.Revision;
+import io.crossvenue.core.desk.ShardChooser;
 import io.crossvenue.core.ledger.DeskCommand;
 import io.crossvenue.router.RouterSettings;
 import io.crossvenue.router.call.Call;
@@ -105,6 +106,13 @@ public final class DeskKeeper {
         }
         lastWord.checkDeskChange(own(), whole);
         DeskBounds.check(own(), whole);
+        if (whole instanceof DeskChange.OpenShard open
+                && open.shard().shard() > context.shards(own()).count()) {
+            throw new Refusal(Refusal.Kind.CONFLICT, "shards open in the order of their numbers");
+        }
+        DeskChanges.each(whole, DeskChange.PutContracts.class)
+                .flatMap(put -> put.contracts().stream())
+                .forEach(contract -> ShardChooser.requireOpen(context.shards(own()), contract));
         own().requireNoRevokedKey(whole);
         propose(Revision.following(own().version(), token, by, nowMicros(), change)
                 .with(lastWord.date()));

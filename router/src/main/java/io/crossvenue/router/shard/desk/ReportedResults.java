@@ -60,7 +60,7 @@ public final class ReportedResults {
         desk.compareRows(compared, (old, now) -> {
             if (now instanceof Resolution changed
                     && !changed.isEmpty()
-                    && market.keeps(changed.words().get(0).contract())) {
+                    && market.keeps(committed.desk(), changed.words().get(0).contract())) {
                 market.books(changed.words().get(0).contract())
                         .forEach(book -> market.feed(book.venue()).compareResultAgain(book));
             }

@@ -6,8 +6,10 @@ import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.cancel.CancelAllBars;
 import io.crossvenue.core.cancel.OrderSelection;
-import io.crossvenue.core.desk.Desk;
+import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.ledger.KillSweeps;
+import io.crossvenue.core.ledger.Ledger;
+import io.crossvenue.core.ledger.RiskCheck;
 import io.crossvenue.router.call.Call;
 import io.crossvenue.router.call.Caller;
 import io.crossvenue.router.call.LastWord;
@@ -75,16 +77,18 @@ public final class CancelAllHandler {
     }
 
     /** A misspelt name must not pass for a cancel that worked. */
-    static void requireKnown(Desk desk, String contract) {
-        if (desk.contract(contract) == null) {
-            throw new Refusal(RefusalCode.UNKNOWN_CONTRACT, "unknown contract '" + contract + "'");
+    static void requireKnown(Ledger ledger, String name) {
+        Contract contract = ledger.desk().contract(name);
+        if (contract == null) {
+            throw new Refusal(RefusalCode.UNKNOWN_CONTRACT, "unknown contract '" + name + "'");
         }
+        RiskCheck.requireOwn(ledger, contract);
     }
 
     private void take(Caller caller, Call.CancelAll call) {
         OrderSelection orders = call.orders();
         if (!orders.contract().isEmpty()) {
-            requireKnown(term.leader.ahead().desk(), orders.contract());
+            requireKnown(term.leader.ahead(), orders.contract());
         }
         Line line = new Line(orders.trader(), orders.isAll());
         ChangeDate date = context.lastWord(caller).date();

@@ -6,8 +6,8 @@ import io.crossvenue.platform.Loop;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.stream.IntStream;
 
 /**
@@ -31,6 +31,7 @@ public final class DeskCatchUp {
     private final Deque<Runnable> held = new ArrayDeque<>();
     private long workingAtNs;
     private Return latest;
+    private boolean looking;
 
     /** What it needs to know of the shard's replica on this router. */
     public interface Replica {
@@ -51,13 +52,24 @@ public final class DeskCatchUp {
         this.replica = replica;
         workingAtNs = loop.nowNs();
         latest = new Return();
-        if (!isOnlyShard()) {
+        looking = context.shardsPlaced().get() > 1 || shard > 0;
+        if (looking) {
+            loop.schedule(LOOK_NS, this::look);
+        }
+    }
+
+    /** The cluster has several shards. One that led alone until now has missed nothing. */
+    public void notAlone() {
+        if (!looking) {
+            looking = true;
+            workingAtNs = loop.nowNs();
+            latest.over = replica.leads();
             loop.schedule(LOOK_NS, this::look);
         }
     }
 
     public boolean caughtUp() {
-        return isOnlyShard() || (latest.over && !isAway());
+        return !looking || (latest.over && !isAway());
     }
 
     /** Tasks run in the order given. */
@@ -91,28 +103,23 @@ public final class DeskCatchUp {
         return loop.nowNs() - workingAtNs >= AWAY_NS;
     }
 
-    private boolean isOnlyShard() {
-        return context.settings().membership().shards() == 1;
-    }
-
     /** What has been heard since one absence. */
     private final class Return {
-        private final Set<Integer> unheard = new TreeSet<>();
+        private final Set<Integer> answered = new HashSet<>();
         private final Set<Integer> asked = new HashSet<>();
         private Desk heard = Desk.EMPTY;
         private int looks;
         private boolean over;
 
-        Return() {
-            IntStream.range(0, context.settings().membership().shards())
-                    .filter(other -> other != shard)
-                    .forEach(unheard::add);
-        }
-
         void advance() {
             if (over) {
                 return;
             }
+            List<Integer> unheard = IntStream.range(
+                            0, context.shards(replica.routersCopy()).count())
+                    .filter(other -> other != shard && !answered.contains(other))
+                    .boxed()
+                    .toList();
             looks += has(replica.routersCopy()) ? 1 : 0;
             over = looks >= PATIENCE_LOOKS || (unheard.isEmpty() && has(heard));
             if (replica.leads()) {
@@ -128,7 +135,7 @@ public final class DeskCatchUp {
                                 asked.remove(other);
                                 heard = desk;
                                 if (health != null) {
-                                    unheard.remove(other);
+                                    answered.add(other);
                                 }
                             }));
         }

@@ -4,6 +4,7 @@ import io.crossvenue.adapter.OrderSession;
 import io.crossvenue.adapter.VenueAccess;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.Shards;
 import io.crossvenue.core.lead.ShardHealth;
 import io.crossvenue.core.lead.jobs.Tactics;
 import io.crossvenue.platform.Address;
@@ -42,6 +43,7 @@ import org.jspecify.annotations.Nullable;
  * What all shards on one router share.
  *
  * @param venuesCut for fault drills: while set, nothing passes between this router and the venues
+ * @param shardsPlaced how many shards the placement has, with those that are being added
  * @param shardsHeld the most shards that any router holds, or is to get
  * @param reviser asks shard 0 for a change to the desk in someone's name, from any thread, and does not say how it went
  */
@@ -57,6 +59,7 @@ public record RouterContext(
         LimitExchange limits,
         SpeedSurvey speed,
         AtomicBoolean venuesCut,
+        AtomicInteger shardsPlaced,
         AtomicInteger shardsHeld,
         AdapterFaults adapterFaults,
         Map<String, EarlyDialNetwork> venueNetworks) {
@@ -84,6 +87,7 @@ public record RouterContext(
                 limits,
                 speed,
                 new AtomicBoolean(),
+                new AtomicInteger(settings.membership().shards()),
                 new AtomicInteger(1),
                 new AdapterFaults(host),
                 settings.venues().stream()
@@ -91,6 +95,10 @@ public record RouterContext(
                                 venue -> venue.terms().name(),
                                 venue -> new EarlyDialNetwork(new SlowNetwork(
                                         sockets.network(venue.tls()), host, address -> toVenues.get())))));
+    }
+
+    public Shards shards(Desk desk) {
+        return new Shards(settings.membership().shards(), desk);
     }
 
     /** The checks on a change that a leader is about to propose. */

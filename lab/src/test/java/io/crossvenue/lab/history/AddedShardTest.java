@@ -1,0 +1,234 @@
+package io.crossvenue.lab.history;
+
+import static io.crossvenue.lab.history.Routers.ANN;
+import static io.crossvenue.lab.history.Routers.RESTING;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossvenue.core.Refusal;
+import io.crossvenue.core.cancel.OrderSelection;
+import io.crossvenue.core.desk.Contract;
+import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderIds;
+import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.core.order.OrderRef;
+import io.crossvenue.core.order.Status;
+import io.crossvenue.replication.Placement;
+import io.crossvenue.replication.placement.PlacementPlanner;
+import io.crossvenue.router.front.Cursor;
+import io.crossvenue.router.front.Front;
+import io.crossvenue.router.node.Router;
+import io.crossvenue.venue.config.VenueSettings;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Shards that are added to real routers. The venue lists C0 to C99. */
+class AddedShardTest {
+    private static final OrderKey NEW = new OrderKey("ann", "C99", "new");
+
+    private Routers routers;
+
+    @ParameterizedTest
+    @CsvSource({"1, 1", "1, 3", "1, 5", "2, 5"})
+    void aContractTradesOnAnAddedShardAndItsOrdersOutliveAPowerCut(int shards, int count) {
+        start(shards, count);
+
+        routers.addShard(true);
+        list(shards);
+        Order order = trade(NEW);
+        routers.nodes.forEach(node -> node.machine.powerOff());
+        routers.nodes.forEach(Routers.Node::start);
+        routers.awaitReady();
+
+        assertThat(OrderIds.shardOfOrder("K7Q2M9XA", order.id())).isEqualTo(shards);
+        assertThat(order.status()).isEqualTo(Status.FILLED);
+        assertThat(routers.ask(front -> front.submit(NEW, Routers.buy(7)))
+                        .order()
+                        .id())
+                .isEqualTo(order.id());
+        assertThat(routers.childrenAtVenue()).isOne();
+    }
+
+    @Test
+    void everyRouterStaysReadyAndTakesOrdersWhileAShardIsAdded() {
+        start(1, 3);
+        List<CompletableFuture<?>> answers = new ArrayList<>();
+
+        routers.askForShard(false);
+        for (int tick = 0; tick < 400; tick++) {
+            OrderKey key = Routers.key("o" + tick);
+            answers.add(routers.nodes.get(tick % 3).send(front -> {
+                assertThat(front.ready() && !front.reopening()).isTrue();
+                return front.submit(key, Routers.buy(1));
+            }));
+            routers.runFor(10);
+        }
+
+        answers.forEach(routers::result);
+        assertThat(routers.shards().count()).isEqualTo(2);
+    }
+
+    @Test
+    void aShardWaitsForARouterThatIsDownAndNothingElseDoes() {
+        start(1, 3);
+        routers.nodes.get(2).host.kill();
+        routers.runFor(1_000);
+
+        routers.askForShard(false);
+        routers.runFor(5_000);
+        routers.trade("meanwhile", 7);
+        assertThat(routers.shards().count()).isOne();
+        assertThat(routers.result(routers.nodes.get(0).router.localReplicas()))
+                .allMatch(replica -> replica.status().ready());
+
+        routers.nodes.get(2).machine.disk().erase();
+        routers.nodes.get(2).start();
+        routers.await(() -> routers.shards().count() == 2);
+    }
+
+    @Test
+    void aShardBeginsElsewhereOnceItsDeadRouterIsRetired() {
+        start(2, 5);
+        routers.askForShard(false);
+        Router watched = routers.nodes.get(2).router;
+        routers.await(() -> watched.placement().shards().size() == 3);
+        int dead = Placement.without(watched.placement().replicasOf(2), 2).get(0);
+        routers.nodes.get(dead).host.kill();
+        routers.runFor(3_000);
+        assertThat(watched.placement().shard(2).isFounding()).isTrue();
+
+        routers.result(watched.placementKeeper().change(placement -> PlacementPlanner.retire(placement, dead)));
+
+        routers.await(
+                () -> routers.shards().count() == 3 && !watched.placement().isMoving());
+    }
+
+    @Test
+    void streamsAndCursorsFromBeforeItMissNothingOnTheNewShard() {
+        start(1, 3);
+        routers.trade("old", 7);
+        Cursor booked = routers.ask(Front::booked);
+        Heard live = follow(Cursor.START);
+        Cursor before = live.cursor;
+
+        routers.addShard(false);
+        list(1);
+        Order order = trade(NEW);
+        Heard resumed = follow(before);
+        routers.runFor(2_000);
+
+        for (Heard stream : List.of(live, resumed)) {
+            assertThat(stream.ended).contains(order.id());
+            assertThat(stream.gaps).isEmpty();
+            assertThat(stream.cursor.covers(1, order.version())).isTrue();
+        }
+        assertThat(routers.ask(front -> front.finishedOrders("ann", booked, 10, true))
+                        .orders())
+                .extracting(Order::id)
+                .containsExactly(order.id());
+    }
+
+    @Test
+    void aRouterThatWasPausedThroughoutFindsTheRepeatAndCancelsOnTheNewShard() {
+        start(2, 5);
+        Routers.Node stale = routers.nodes.get(4);
+        stale.host.pause();
+        routers.runFor(3_000);
+        routers.addShard(false);
+        list(2);
+        Order order = routers.ask(front -> front.submit(NEW, RESTING)).order();
+        routers.await(() -> routers.liveAtVenue() == 1);
+
+        CompletableFuture<Front.Accepted> repeat = stale.send(front -> front.submit(NEW, RESTING));
+        CompletableFuture<Boolean> cancelled = stale.send(front ->
+                front.cancelAll(OrderSelection.allOf("ann"), front.now()).thenApply(done -> true));
+        stale.host.resume();
+
+        assertThat(routers.result(repeat).order().id()).isEqualTo(order.id());
+        routers.result(cancelled);
+        routers.await(() -> routers.liveAtVenue() == 0);
+    }
+
+    @Test
+    void aContractCannotMoveOrNameAShardThatIsNotOpen() {
+        start(1, 3);
+        routers.addShard(false);
+
+        assertThat(routers.refusal(routers.send(front -> front.change("ops", listing(2)))))
+                .isEqualTo(Refusal.Kind.INVALID);
+        list(1);
+        assertThat(routers.refusal(routers.send(front -> front.change("ops", listing(0)))))
+                .isEqualTo(Refusal.Kind.CONFLICT);
+    }
+
+    private void start(int shards, int count) {
+        routers = Routers.spread(1, shards, count);
+        routers.venueContracts = 100;
+        routers.restartVenueAs(VenueSettings.Finality.ORDERED);
+        routers.offerAt(NEW.contract(), "0.50");
+    }
+
+    private void list(int shard) {
+        routers.ask(front -> front.change("ops", listing(shard)));
+        routers.runFor(500);
+    }
+
+    private static DeskChange listing(int shard) {
+        return new DeskChange.PutContracts(List.of(new Contract(NEW.contract(), "", List.of()).onShard(shard)));
+    }
+
+    private Order trade(OrderKey key) {
+        routers.ask(front -> front.submit(key, Routers.buy(7)));
+        routers.await(() -> order(key).isFinal());
+        return order(key);
+    }
+
+    private Order order(OrderKey key) {
+        return routers.ask(front -> front.order(ANN, new OrderRef.ByKey(key)));
+    }
+
+    private Heard follow(Cursor from) {
+        Heard heard = new Heard();
+        routers.ask(front -> CompletableFuture.completedFuture(front.stream("ann", from, heard)));
+        routers.await(() -> heard.live);
+        return heard;
+    }
+
+    private static final class Heard implements Front.StreamListener {
+        final Set<String> ended = new HashSet<>();
+        final List<Integer> gaps = new ArrayList<>();
+        Cursor cursor = Cursor.START;
+        boolean live;
+
+        /** As a FIX session's is. */
+        @Override
+        public Front.ReadersPast past() {
+            return Front.ReadersPast.BEYOND_CURSOR;
+        }
+
+        @Override
+        public void changed(Order order, Cursor after) {
+            cursor = after;
+            if (order.isFinal()) {
+                ended.add(order.id());
+            }
+        }
+
+        @Override
+        public void gap(int shard) {
+            gaps.add(shard);
+        }
+
+        @Override
+        public void live(Cursor at) {
+            cursor = at;
+            live = true;
+        }
+    }
+}
