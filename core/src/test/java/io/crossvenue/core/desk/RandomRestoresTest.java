@@ -234,10 +234,11 @@ class RandomRestoresTest {
             }
             for (Contract contract : loser.desk().contracts()) {
                 String name = contract.name();
-                long size = 100 * (1 + random.nextInt(9));
+                long size = 100L * (1 + random.nextInt(9));
                 if (random.nextInt(3) > 0 || !(shared || atFork.knowsContract(name))) {
                     continue;
-                } else if (freed.contains(name)) {
+                }
+                if (freed.contains(name)) {
                     loser.buy("cat", name, size, 5_000);
                     catBought.merge(name, size, Long::sum);
                 } else {
