@@ -70,9 +70,7 @@ public final class DeskRewind {
         }
         return names.stream()
                 .map(name -> new FreedName(
-                        sharedRows(name).retirement().stream()
-                                .findAny()
-                                .orElse(new Retired(name, 0, picked.ends().lastResults(name), null)),
+                        sharedRows(name).retirement().stream().findAny().orElse(undatedRetirement(name)),
                         sharedRows(name).adjustments()))
                 .toList();
     }
@@ -116,7 +114,9 @@ public final class DeskRewind {
         List<Retired> revived = retired.stream().filter(this::isOwn).toList();
         Stream<Contract> contracts = Stream.concat(
                 desk.contracts().stream().filter(contract -> !names.contains(contract.name())),
-                revived.stream().map(row -> FreedContract.contractOrName(picked, row.contract())));
+                revived.stream()
+                        .map(row -> FreedContract.contractOrName(picked, row.contract())
+                                .onShard(row.shard())));
         Stream<Payout> payouts = Stream.concat(
                         desk.ends().payouts().stream(),
                         revived.stream().flatMap(row -> row.results().history()))
@@ -133,6 +133,15 @@ public final class DeskRewind {
                         new DeskChange.Resolve(payouts.toList()),
                         new DeskChange.Adjust(adjustments.toList()))),
                 0);
+    }
+
+    private Retired undatedRetirement(String name) {
+        Retired later = picked.ends().retired(name);
+        return new Retired(
+                name,
+                0,
+                picked.ends().lastResults(name),
+                later == null ? FreedContract.contractOrName(picked, name).shard() : later.shard());
     }
 
     private ContractRows sharedRows(String name) {

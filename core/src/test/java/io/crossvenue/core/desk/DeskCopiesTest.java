@@ -199,6 +199,24 @@ class DeskCopiesTest {
         assertThat(freed.doubts()).isEmpty();
     }
 
+    /** Otherwise its shard would not take its adjustments back, nor know that its positions are in doubt. */
+    @Test
+    void aContractThatIsTakenBackKeepsItsShard() {
+        DeskChange listed = new DeskChange.PutContracts(List.of(new Contract("X", "", List.of()).onShard(3)));
+        DeskChange retire = new DeskChange.Retire(List.of(new Retired("X", 0)));
+        Desk fork = at(1, FIRST, listed);
+        Desk retired = at(2, fork, retire);
+        Desk freed = at(3, retired, new DeskChange.FreeNames(List.of("X")));
+
+        assertThat(new Shards(1, new DeskRewind(retired, at(4, fork, retire)).atFork(List.of())).of("X"))
+                .isEqualTo(3);
+        for (DeskChange other : List.of(retire, new DeskChange.SetLimits("", TIGHT))) {
+            assertThat(new DeskRewind(freed, at(4, fork, other)).freedThrough(freed.revision()))
+                    .extracting(lost -> lost.retirement().shard())
+                    .containsExactly(3);
+        }
+    }
+
     /** The parts and their order are those that 0.6.0 wrote. */
     @Test
     void anEarlierReleasesRepairStillReplays() {
