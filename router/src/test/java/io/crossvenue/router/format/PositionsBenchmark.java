@@ -75,8 +75,9 @@ public final class PositionsBenchmark {
                 () -> IntStream.range(0, TRADERS)
                         .mapToObj(trader ->
                                 new Stakes(positions.view("T" + trader).stakes(desk), 0, positions.start()))
-                        .mapToInt(stakes ->
-                                new Statement(2, 3, List.of(stakes)).rows().size())
+                        .mapToInt(stakes -> new Statement(2, 3, List.of(stakes), order -> 0)
+                                .rows()
+                                .size())
                         .sum());
         byte[] snapshot = time(
                 "write a snapshot", () -> Cbor.encode(positions.frozenState().get()));
