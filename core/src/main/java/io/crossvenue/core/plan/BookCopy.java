@@ -72,10 +72,12 @@ public final class BookCopy {
             Ladder ladder = half.ladder;
             TakingLimits.OfLevel limit =
                     venue.tradable ? limits.on(venue.book, venue.rules, outcome, taker) : (price, size) -> null;
+            long through = 0;
             for (int rank = 0; rank < Math.min(depth, ladder.depth()); rank++) {
+                through += ladder.size(rank);
                 Level level =
                         Offer.level(venue.book, venue.rules, outcome, taker, ladder.price(rank), ladder.size(rank));
-                levels.add(new MergedBook.Row(level, half.own[rank], limit.of(ladder.price(rank), ladder.size(rank))));
+                levels.add(new MergedBook.Row(level, half.own[rank], limit.of(ladder.price(rank), through)));
             }
         }
         levels.sort(Comparator.comparingLong(row -> taker.cost(row.level().netMicros())));

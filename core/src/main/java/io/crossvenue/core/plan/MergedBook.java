@@ -12,7 +12,7 @@ public record MergedBook(List<Row> bids, List<Row> asks, List<ListingState> list
 
     /** As a depth, it leaves none of those out. */
     public static final int WHOLE = Integer.MAX_VALUE;
-    /** A level, how much of it is the desk's own, and the tightest limit that takes it, if any does. */
+    /** A level, how much of it is the desk's own, and the tightest limit that takes it in one child, if any does. */
     public record Row(Level level, long own, @Nullable Integer limitToTake) {}
 
     /** The prices that the limit on distance measures from. They are null if the market has never shown one. */

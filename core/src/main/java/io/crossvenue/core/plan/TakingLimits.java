@@ -14,7 +14,7 @@ import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the tightest limit at which an order takes a level with at most a few crumbs. A net price is no such limit, since the planner must allow for
+ * Finds the tightest limit at which an order takes a level in one child. A net price is no such limit, since the planner must allow for
  * the worst rounding of the fee. The search is costly and every read of a book needs it for each level, so its results are
  * kept. It serves one thread at a time.
  */
@@ -22,9 +22,10 @@ public final class TakingLimits {
     /** With more, all are forgotten. A venue's contracts usually share their rules, and so their two tables. */
     private static final int TABLES_MAX = 128;
 
-    private static final long CRUMBS_MAX = 32;
-    private static final short UNKNOWN = 0;
-    private static final short NONE = -1;
+    /** A search also learns whether its limit serves sizes up to so many times as large. */
+    private static final int SIZES_AHEAD = 64;
+
+    private static final int NONE = -1;
 
     private final Map<Key, Table> tables = new HashMap<>();
 
@@ -33,7 +34,11 @@ public final class TakingLimits {
 
     /** The limits for one side of a book. */
     interface OfLevel {
-        /** A price of the outcome. Null if no valid limit takes the level, as when its price and fee come to more than 1. */
+        /**
+         * A price of the outcome. Null if no valid limit takes the level, as when its price and fee come to more than 1.
+         *
+         * @param size the level's and that of the better levels, which the same child must take first
+         */
         @Nullable
         Integer of(int yesPrice, long size);
     }
@@ -51,51 +56,55 @@ public final class TakingLimits {
         };
     }
 
+    /** The sizes at one price that have the same limit. */
+    private record Span(
+            long least, long most, int limit, @Nullable Span next) {}
+
     /** All prices here are the venue's own. */
     private static final class Table {
         private final ListingRules rules;
         private final Side taker;
-        /** By a child's price in ticks, and then by the steps of size that it needs: the limit plus 1, or a constant above. */
-        private final short[] @Nullable [] cells;
+        /** By a child's price in ticks. */
+        private final @Nullable Span[] spans;
 
         Table(Key key) {
             rules = key.rules;
             taker = key.taker;
-            cells = new short[Dollars.ONE / rules.tick() + 1][];
+            spans = new Span[Dollars.ONE / rules.tick() + 1];
         }
 
-        int limit(Book book, int price, long size) {
+        int limit(Book book, int price, long shown) {
             if (price <= 0 || price >= Dollars.ONE) {
                 return NONE;
             }
-            short[] row = cells[price / rules.tick()];
-            if (row == null) {
-                row = new short[stepsNeeded(Long.MAX_VALUE)];
-                cells[price / rules.tick()] = row;
+            long size = Math.max(rules.sizeStep(), rules.tradable(shown));
+            Span first = spans[price / rules.tick()];
+            for (Span span = first; span != null; span = span.next) {
+                if (span.least <= size && size <= span.most) {
+                    return span.limit;
+                }
             }
-            int steps = stepsNeeded(rules.tradable(size));
-            short cell = row[steps - 1];
-            if (cell == UNKNOWN) {
-                int limit = search(book, price, steps * rules.sizeStep());
-                cell = limit == NONE ? NONE : (short) (limit + 1);
-                row[steps - 1] = cell;
-            }
-            return cell == NONE ? NONE : cell - 1;
+            int limit = search(book, price, size);
+            int tooTight = limit == NONE ? boldest() : limit - (int) taker.cost(1);
+            long least = tooTight < 0 || tooTight > Dollars.ONE ? 0 : admitted(book, price, tooTight, size) + 1;
+            long most = limit == NONE ? Long.MAX_VALUE : admitted(book, price, limit, SIZES_AHEAD * size);
+            spans[price / rules.tick()] = new Span(least, most, limit, first);
+            return limit;
         }
 
-        private int stepsNeeded(long size) {
-            long bite = Math.max(1, Math.min(Offer.BITE_MIN, -Math.floorDiv(-size, CRUMBS_MAX)));
-            return (int) -Math.floorDiv(-bite, rules.sizeStep());
+        private int boldest() {
+            return taker == Side.BUY ? Dollars.ONE : 0;
+        }
+
+        /** The largest child, up to that size, that keeps the limit. */
+        private long admitted(Book book, int price, int limit, long size) {
+            Terms terms = new Terms(taker, book.listing().outcome(), rules.sizeStep(), limit, TimeInForce.IOC, 0);
+            return new WorstFill(rules, book.listing(), terms).sizeAt(price, false, size);
         }
 
         private int search(Book book, int price, long size) {
-            Outcome listed = book.listing().outcome();
-            IntPredicate takes = limit -> {
-                Terms terms = new Terms(taker, listed, size, limit, TimeInForce.IOC, 0);
-                return new WorstFill(rules, book.listing(), terms).sizeAt(price, false, size) == size;
-            };
-
-            int enough = taker == Side.BUY ? Dollars.ONE : 0;
+            IntPredicate takes = limit -> admitted(book, price, limit, size) == size;
+            int enough = boldest();
             int tooTight = Dollars.ONE - enough;
             if (!takes.test(enough)) {
                 return NONE;

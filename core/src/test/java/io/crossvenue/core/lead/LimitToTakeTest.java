@@ -10,7 +10,7 @@ import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.money.FeeRates;
 import io.crossvenue.core.money.FeeSchedule;
 import io.crossvenue.core.money.Rounding;
-import io.crossvenue.core.order.Child;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;
@@ -25,30 +25,36 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class LimitToTakeTest {
     @Test
-    void anOrderAtALevelsLimitTakesItAndATighterOneGetsAtMostCrumbs() {
+    void anOrderAtALevelsLimitTakesItInOneChildAndATighterOneCannot() {
         Random random = new Random(1);
         for (int round = 0; round < 300; round++) {
             FeeSchedule fee = Fees.random(random);
-            TestShard shard = new TestShard(
-                    new VenueTerms("A", Finality.ORDERED, 100, 3_000, 0, fee), Fees.any(random, Outcome.values()));
+            Outcome listed = Fees.any(random, Outcome.values());
             Outcome outcome = Fees.any(random, Outcome.values());
-            shard.a.shows(random.nextBoolean(), 100 * (10 + random.nextInt(80)), 1 + random.nextInt(2_000));
-            MergedBook book = book(shard, outcome);
-            Side side = book.asks().isEmpty() ? Side.SELL : Side.BUY;
-            MergedBook.Row row = (side == Side.BUY ? book.asks() : book.bids()).get(0);
-            Terms terms = new Terms(side, outcome, row.level().size(), row.limitToTake(), TimeInForce.IOC, 0);
+            boolean bid = random.nextBoolean();
+            int price = 100 * (10 + random.nextInt(80));
+            int[] sizes = {1 + random.nextInt(1 << random.nextInt(15)), 1 + random.nextInt(1 << random.nextInt(15))};
+            int last = random.nextInt(2);
+            for (int tighter = 0; tighter <= 1; tighter++) {
+                TestShard shard = new TestShard(new VenueTerms("A", Finality.ORDERED, 100, 3_000, 0, fee), listed);
+                long size = 0;
+                for (int rank = 0; rank <= last; rank++) {
+                    shard.a.shows(bid, price + (bid ? -100 : 100) * rank, sizes[rank]);
+                    size += Sizes.of(sizes[rank]);
+                }
+                MergedBook book = book(shard, outcome);
+                Side side = book.asks().isEmpty() ? Side.SELL : Side.BUY;
+                int limit =
+                        (side == Side.BUY ? book.asks() : book.bids()).get(last).limitToTake();
 
-            long tighter = shard.submit(terms.with(terms.size(), terms.limit() - (int) side.cost(1)));
-            long exact = shard.submit(terms);
+                long order = shard.submit(
+                        new Terms(side, outcome, size, limit - (int) side.cost(tighter), TimeInForce.IOC, 0));
 
-            long left = terms.size() - shard.order(tighter).reserved();
-            assertThat(shard.order(tighter).children())
-                    .as("round %d", round)
-                    .allMatch(child -> crumb(child, terms.size()));
-            assertThat(shard.order(exact).children())
-                    .as("round %d", round)
-                    .isNotEmpty()
-                    .noneMatch(child -> crumb(child, left));
+                assertThat(shard.order(order).reserved() == size)
+                        .as("round %d", round)
+                        .isEqualTo(tighter == 0);
+                assertThat(shard.order(order).children()).hasSizeLessThanOrEqualTo(1);
+            }
         }
     }
 
@@ -77,10 +83,6 @@ class LimitToTakeTest {
         shard.a.asks(9_900, 10);
 
         assertThat(book(shard, Outcome.YES).asks().get(0).limitToTake()).isNull();
-    }
-
-    private static boolean crumb(Child child, long level) {
-        return child.intent().size() < 16_00 && 32 * child.intent().size() < level;
     }
 
     @ParameterizedTest
@@ -121,6 +123,7 @@ class LimitToTakeTest {
         assertThat(shard.order(order).filled())
                 .as("filled at %d in %d children", limit, shard.a.orders.size())
                 .isEqualTo(2_000_00);
+        assertThat(shard.a.orders).hasSize(1);
     }
 
     private static MergedBook book(TestShard shard, Outcome outcome) {

@@ -215,8 +215,8 @@ class RefillsTest {
 
     private void learnThatATripToATakes200Millis() {
         for (int i = 0; i < 20; i++) {
-            shard.a.asks(5_000, 714);
-            shard.submit(terms(Side.BUY, 714, 5_200, TimeInForce.IOC));
+            shard.a.asks(5_000, 833);
+            shard.submit(terms(Side.BUY, 833, 5_200, TimeInForce.IOC));
             shard.waitMillis(200);
             fillsAndTheFeedShowsIt();
         }

@@ -1,7 +1,6 @@
 package io.crossvenue.core.lead;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.Fees;
 import io.crossvenue.core.desk.DeskChange;
@@ -23,13 +22,11 @@ import io.crossvenue.core.venue.VenueOrder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** At 0.82 the fee is a cent each for a fill of up to 19. For one of 20 it breaks a limit of 0.8097. */
-@Tag("slow")
 class RoundedFeeTest {
     private final TestShard shard = new TestShard(
             new VenueTerms("A", Finality.ORDERED, 100, 3_000, 0, Fees.quadratic(69_500, Rounding.HALF_UP)),
@@ -51,85 +48,67 @@ class RoundedFeeTest {
 
     @ParameterizedTest
     @CsvSource({"IOC, 7887", "GTC, 7887", "IOC, 7900", "GTC, 7900"})
-    void smallBitesFillAnOrderOfAnySizeWhole(TimeInForce timeInForce, int limit) {
-        for (long size : new long[] {4, 128, 129, 132, 444}) {
+    void anOrderOfAnySizeSendsOneCrumb(TimeInForce timeInForce, int limit) {
+        for (long size : new long[] {4, 5, 8, 128, 129, 444}) {
             shard.a.shows(true, 8_000, 10_000);
             long order = shard.submit(TestOrders.terms(Side.SELL, size, limit, timeInForce));
 
             fillEveryBite();
 
-            assertThat(shard.order(order).filled()).isEqualTo(Sizes.of(size));
+            assertThat(takers(order)).containsExactly(4_00L);
+            assertThat(shard.order(order).filled()).isEqualTo(4_00);
         }
     }
 
-    @Test
-    void aRestingChildComesBackForThemHoweverManyItNeeds() {
-        long order = shard.submit(TestOrders.on("A", TestOrders.terms(Side.SELL, 444, 7_887, TimeInForce.GTC)));
-        shard.a.reports(ChildState.WORKING, 0);
-        shard.a.shows(true, 8_000, 444);
+    @ParameterizedTest
+    @CsvSource({"IOC", "GTC"})
+    void aLevelGetsEightLargerBites(TimeInForce timeInForce) {
+        shard.a.shows(true, 8_200, 160);
+        long order = shard.submit(TestOrders.on("A", TestOrders.terms(Side.SELL, 20_000, 8_097, timeInForce)));
 
-        shard.waitMillis(5);
-        confirmTheCancel();
         fillEveryBite();
 
-        assertThat(shard.order(order).status()).isEqualTo(Status.FILLED);
+        assertThat(takers(order)).hasSize(8).containsOnly(19_00L);
     }
 
     @Test
-    void aStandingOrderRestsBetweenLongRunsOfThem() {
-        shard.change(new DeskChange.SetLimits("", new Limits(0, 0, 0, 0, 2_000, 0)));
+    void afterItsCrumbAnOrderStillTakesABetterLevelWhole() {
         shard.a.shows(true, 8_000, 10_000);
-        long order = shard.submit(TestOrders.on("A", TestOrders.terms(Side.SELL, 1_400, 7_887, TimeInForce.GTC)));
+        long order = shard.submit(TestOrders.on("A", TestOrders.terms(Side.SELL, 444, 7_887, TimeInForce.IOC)));
+
+        shard.a.shows(true, 8_300, 10_000);
+        shard.a.reports(ChildState.FILLED, 4, new Execution("E1", 8_000, 4_00, 40_000));
+
+        assertThat(takers(order)).containsExactly(4_00L, 440_00L);
+    }
+
+    @Test
+    void aRejectedCrumbIsSentAgain() {
+        shard.a.shows(true, 8_000, 10_000);
+        long order = shard.submit(TestOrders.on("A", TestOrders.terms(Side.SELL, 444, 7_887, TimeInForce.IOC)));
+
+        shard.a.reports(ChildState.REJECTED, 0);
+        shard.waitMillis(20);
+        fillEveryBite();
+
+        assertThat(takers(order)).containsExactly(4_00L, 4_00L);
+        assertThat(shard.order(order).filled()).isEqualTo(4_00);
+    }
+
+    @Test
+    void aStandingOrderRestsAfterItsCrumbAndStaysThere() {
+        shard.a.shows(true, 8_000, 10_000);
+        long order = shard.submit(TestOrders.on("A", TestOrders.terms(Side.SELL, 20, 7_887, TimeInForce.GTC)));
 
         fillEveryBite();
-        assertThat(shard.order(order).filled()).isEqualTo(1_000_00);
         shard.a.reports(ChildState.WORKING, 0);
         shard.a.feedCatchesUp();
+        shard.a.shows(true, 8_000, 9_000);
         shard.waitMillis(5_500);
-        confirmTheCancel();
-        fillEveryBite();
 
-        assertThat(shard.order(order).status()).isEqualTo(Status.FILLED);
-    }
-
-    @ParameterizedTest
-    @CsvSource({"GTC, 40, 128", "IOC, 40, 128", "GTC, 98, 196", "IOC, 98, 196", "GTC, 102, 200", "IOC, 102, 200"})
-    void theyStopShortOfACapOnChildren(TimeInForce timeInForce, int cap, long filled) {
-        shard.change(new DeskChange.SetLimits("", new Limits(0, 0, 0, 0, 2_000, cap)));
-        shard.a.shows(true, 8_000, 10_000);
-        long order = shard.submit(TestOrders.on("A", TestOrders.terms(Side.SELL, 200, 7_887, timeInForce)));
-
-        fillEveryBite();
-
-        assertThat(shard.order(order).filled()).isEqualTo(Sizes.of(filled));
-        assertThat(shard.order(order).atChildCap()).isFalse();
-    }
-
-    @Test
-    void aColleaguesLongRunOfThemHoldsNoOtherOrderBack() {
-        shard.change(new DeskChange.SetLimits("", new Limits(0, 0, 0, 0, 2_000, 0)));
-        shard.a.shows(true, 8_000, 10_000);
-        shard.submit(TestOrders.on("A", TestOrders.terms(Side.SELL, 1_400, 7_887, TimeInForce.GTC)));
-        fillEveryBite();
-
-        long order = shard.submit(TestOrders.on("A", TestOrders.terms(Side.SELL, 132, 7_887, TimeInForce.GTC)));
-        fillEveryBite();
-
-        assertSoftly(promise -> promise.assertThat(shard.order(order).filled()).isEqualTo(132_00));
-    }
-
-    @Test
-    void underACapOnChildrenALargerOrderFillsNoLess() {
-        shard.change(new DeskChange.SetLimits("", new Limits(0, 0, 0, 0, 2_000, 100)));
-        shard.a.shows(true, 8_000, 10_000);
-        long order = shard.submit(TestOrders.on("A", TestOrders.terms(Side.SELL, 2_400, 7_887, TimeInForce.GTC)));
-
-        fillEveryBite();
-
-        assertSoftly(promise -> {
-            promise.assertThat(shard.order(order).filled()).isEqualTo(200_00);
-            promise.assertThat(shard.a.child().sizeHundredths()).isEqualTo(2_200_00);
-        });
+        assertThat(takers(order)).containsExactly(4_00L);
+        assertThat(shard.a.child().sizeHundredths()).isEqualTo(16_00);
+        assertThat(shard.a.cancels).isEmpty();
     }
 
     @Test
@@ -154,24 +133,26 @@ class RoundedFeeTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"250, 1", "249, 0"})
-    void aRestingChildComesBackIfAllTheBitesAreWorthItsPlace(long shown, int cancels) {
-        shard.submit(TestOrders.on("A", new Terms(Side.SELL, Outcome.YES, 5_000_00, 8_097, TimeInForce.GTC, 0)));
+    @CsvSource({"380, 1", "381, 0"})
+    void aRestingChildComesBackIfABiteIsWorthItsPlace(long size, int cancels) {
+        shard.submit(TestOrders.on("A", new Terms(Side.SELL, Outcome.YES, Sizes.of(size), 8_097, TimeInForce.GTC, 0)));
         shard.a.reports(ChildState.WORKING, 0);
 
-        shard.a.shows(true, 8_200, shown);
+        shard.a.shows(true, 8_200, 10_000);
         shard.waitMillis(5);
 
         assertThat(shard.a.cancels).hasSize(cancels);
     }
 
     @ParameterizedTest
-    @CsvSource({"GTC, 10, false", "IOC, 40, false", "GTC, 100, false", "GTC, 0, true"})
-    void noOrderFillsLessThanASmallerOne(TimeInForce timeInForce, int cap, boolean afterALongRun) {
+    @CsvSource({
+        "GTC, 10, 8000, 7887", "IOC, 40, 8000, 7887", "GTC, 0, 8000, 7887",
+        "GTC, 5, 8200, 8097", "IOC, 40, 8200, 8097", "GTC, 0, 8200, 8097"
+    })
+    void noOrderFillsLessThanASmallerOne(TimeInForce timeInForce, int cap, int bid, int limit) {
         List<Long> filled = new ArrayList<>();
-        for (int size = 29; size <= 225; size += 4) {
-            filled.add(new RoundedFeeTest().filledOf(size - 1, timeInForce, cap, afterALongRun));
-            filled.add(new RoundedFeeTest().filledOf(size, timeInForce, cap, afterALongRun));
+        for (int size = 1; size <= 180; size++) {
+            filled.add(new RoundedFeeTest().filledOf(TestOrders.terms(Side.SELL, size, limit, timeInForce), cap, bid));
         }
 
         assertThat(filled).isSorted().doesNotContain(0L);
@@ -201,17 +182,20 @@ class RoundedFeeTest {
         }
 
         assertThat(plain).map(order -> shard.order(order).status()).containsOnly(Status.FILLED);
-        assertThat(shard.order(tight.get(0)).filled()).isGreaterThan(40_00);
+        assertThat(shard.order(tight.get(0)).filled()).isEqualTo(4_00);
     }
 
-    private long filledOf(long size, TimeInForce timeInForce, int cap, boolean afterALongRun) {
+    private List<Long> takers(long order) {
+        return shard.order(order).children().stream()
+                .filter(child -> !child.intent().resting())
+                .map(child -> child.intent().size())
+                .toList();
+    }
+
+    private long filledOf(Terms terms, int cap, int bid) {
         shard.change(new DeskChange.SetLimits("", new Limits(0, 0, 0, 0, 2_000, cap)));
-        shard.a.shows(true, 8_000, 10_000);
-        if (afterALongRun) {
-            shard.submit(TestOrders.on("A", TestOrders.terms(Side.SELL, 1_400, 7_887, TimeInForce.GTC)));
-            fillEveryBite();
-        }
-        long order = shard.submit(TestOrders.on("A", TestOrders.terms(Side.SELL, size, 7_887, timeInForce)));
+        shard.a.shows(true, bid, 10_000);
+        long order = shard.submit(TestOrders.on("A", terms));
         fillEveryBite();
         return shard.order(order).filled();
     }
@@ -224,14 +208,10 @@ class RoundedFeeTest {
                 && !shard.a.child().childId().equals(last)) {
             last = shard.a.child().childId();
             long size = shard.a.child().sizeHundredths();
-            assertThat(size).isLessThanOrEqualTo(4_00);
-            shard.a.reports(ChildState.FILLED, Sizes.whole(size), new Execution(last, 8_000, size, 100 * size));
+            int price = shard.a.child().price();
+            assertThat(size).isLessThanOrEqualTo(price == 8_000 ? 4_00 : 19_00);
+            shard.a.reports(ChildState.FILLED, Sizes.whole(size), new Execution(last, price, size, 100 * size));
         }
-    }
-
-    private void confirmTheCancel() {
-        assertThat(shard.a.cancels).contains(shard.a.child());
-        shard.a.reports(ChildState.CANCELLED, 0);
     }
 
     private void sell(long size) {

@@ -165,7 +165,8 @@ class PlannerTest {
             Optional.ofNullable(Offer.of(
                             market.books("C").get(v),
                             ListingRules.of(venue, ListingTerms.NONE, 0),
-                            new Offer.Want(terms, terms.size(), terms.yesSide() == Side.BUY ? 9_999 : 1, 0),
+                            new Offer.Want(
+                                    terms, terms.size(), terms.yesSide() == Side.BUY ? 9_999 : 1, Offer.LeastBite.ANY),
                             (price, shown) -> shown))
                     .ifPresent(offers::add);
         }

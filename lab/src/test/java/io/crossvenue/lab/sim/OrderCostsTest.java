@@ -20,11 +20,11 @@ import org.junit.jupiter.api.io.TempDir;
 class OrderCostsTest {
     private static final List<Budget> BUDGETS = List.of(
             // For each order: what is counted, the most in desk-peak, and the most in hot-shard's rush.
-            new Budget("plans", OrderCosts::plans, 5.85, 2.65),
-            new Budget("children", OrderCosts::children, 3.05, 2.10),
-            new Budget("venue messages", OrderCosts::venueMessages, 4.08, 2.70),
-            new Budget("commands", OrderCosts::commands, 10.6, 6.75),
-            new Budget("KB allocated", OrderCosts::kilobytes, 470, 245));
+            new Budget("plans", OrderCosts::plans, 3.50, 2.45),
+            new Budget("children", OrderCosts::children, 2.17, 1.90),
+            new Budget("venue messages", OrderCosts::venueMessages, 2.98, 2.45),
+            new Budget("commands", OrderCosts::commands, 8.45, 6.20),
+            new Budget("KB allocated", OrderCosts::kilobytes, 400, 235));
 
     /** Each run's last event slows the feeds, which would otherwise cost most of the time while resting orders run out. */
     private static final List<String> DESK_PEAK = List.of("seed=1", "warmupSec=0", "durationSec=15", """

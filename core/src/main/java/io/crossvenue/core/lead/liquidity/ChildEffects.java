@@ -25,7 +25,6 @@ public final class ChildEffects {
         OwnBook book = willChange(order, child);
         liquidity.opened(order, child);
         liquidity.costs.proposed(order, child);
-        liquidity.crumbs.proposed(order, child);
         Book listed = child.intent().resting() ? liquidity.bookOf(order, child) : null;
         if (listed != null) {
             Own ours = Liquidity.ownChild(order, child);

@@ -93,6 +93,7 @@ public record ChildEnds(
         boolean trouble = refused || dropped || child.state() == ChildState.ABANDONED;
         if (trouble || ChildEffects.stoppedAtOwn(child)) {
             work.misses.mayHaveLeftSize(child.venue());
+            work.bites.failed(child);
         }
         if (trouble || isProgress(order, child)) {
             proposals.propose(new OrderEdit.RaiseChildCap(order.number(), ""));

@@ -24,7 +24,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.function.ToLongFunction;
 
 /** Offers size to an order that waits for it. If the order rests, its children are fetched back, and it holds the size meanwhile. */
 public record Moves(
@@ -81,9 +80,12 @@ public record Moves(
                 || (order.free() > 0 ? scheduler.waitsToTake(order.number()) : !mayChoose(order))) {
             return Review.NOT_ASKED;
         }
-        if (!hasOffer(order, book -> terms.size())) {
+        Bites bites = scheduler.workOf(order).bites;
+        if (!hasOffer(order, book -> offers.hasAny(book, terms, terms.size(), bites.leastOn(book.venue())))) {
             // The smallest child that a venue takes suits any offer that a larger or smaller order could use.
-            return terms.options().venues().isEmpty() && !hasOffer(order, this::leastSize)
+            return terms.options().venues().isEmpty()
+                            && !hasOffer(
+                                    order, book -> offers.hasAny(book, terms, leastSize(book), Offer.LeastBite.ANY))
                     ? Review.NOTHING_OFFERED
                     : Review.NOT_ASKED;
         } else if (order.free() > 0) {
@@ -134,11 +136,7 @@ public record Moves(
                 || !work.waiting.cleared.isEmpty()) {
             return false;
         }
-        long size = 0;
-        for (Offer offer : offered) {
-            size += offers.inAllRounds(taker, offer).size();
-        }
-        return size * MOVE_SHARE_DIVISOR < taker.size() && canRest(order, work, taker.size());
+        return Offer.size(offered) * MOVE_SHARE_DIVISOR < taker.size() && canRest(order, work, taker.size());
     }
 
     /** An order that is already moving chooses again only if some of the size that it came for has gone. */
@@ -167,12 +165,10 @@ public record Moves(
         return false;
     }
 
-    private boolean hasOffer(Order order, ToLongFunction<Book> size) {
+    private boolean hasOffer(Order order, Predicate<Book> hasSize) {
         Terms terms = order.terms();
         for (Book book : liquidity.books(order)) {
-            if (liquidity.showsWithinLimit(book, terms)
-                    && liquidity.ready(book)
-                    && offers.hasAny(book, order, size.applyAsLong(book))) {
+            if (liquidity.showsWithinLimit(book, terms) && liquidity.ready(book) && hasSize.test(book)) {
                 return true;
             }
         }
@@ -289,9 +285,7 @@ public record Moves(
         Predicate<Book> usable = book -> children.stream().noneMatch(child -> reaches(order, child, book))
                 && scheduler.usable(order, work, book)
                 && offers.counts(taker, book);
-        List<Offer> offered = colleagues.choose(taker, usable, false).offers().stream()
-                .map(offer -> offers.inAllRounds(taker, offer))
-                .toList();
+        List<Offer> offered = colleagues.choose(taker, usable, false).offers();
         return Planner.split(offered, order.terms().side(), size);
     }
 

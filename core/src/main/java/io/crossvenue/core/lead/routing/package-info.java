@@ -16,14 +16,12 @@
  * which are cheaper than anything left elsewhere, so that a miss needs no second trip.
  *
  * <p>The limit must hold for the smallest fill, at the child's price and at any better one, on or off the tick. Where
- * only a smaller child keeps the limit, a level is taken in several, one after another. A quote shows only the first of
- * them. Such children of under 16 contracts are crumbs. After an order's first child, they get only the messages
- * that other children leave. A shard's standing orders send a venue 250 crumbs in a run, or 50 a second. For
- * the next 5 s each stops at 50 of its own, and rests. Under a cap on children, crumbs stop at half of the cap, or at 32
- * children if that is more and leaves two.
+ * only a smaller child keeps the limit, that child is a bite, and a quote shows only the first. An order takes at most
+ * eight bites of a level. Those of under 16 contracts are crumbs, and an order has one round of them. An amendment or
+ * a new leader begins these counts again, and a child that is rejected or lost does not count.
  *
  * <p>When no free size is left, an {@code ioc} order routes what its children give back, and waits for the size that it
- * took to return. If it can expect to win as much as seven of the desk's usual orders, it waits 500 ms, or ten round
+ * took to return. If it can expect to win as much as six of the desk's usual orders, it waits 500 ms, or ten round
  * trips if they take longer. Twice the win is worth four times the wait, but it gives up once it has sent no child
  * for those 500 ms or ten trips, or none of its venues can trade. The leader learns from earlier orders what
  * they are worth, and how quickly size comes back. However little it can win, an order lasts for one round trip of its
