@@ -88,7 +88,7 @@ public final class Audit {
         RunFacts run = new RunFacts();
         PriceCheck prices = new PriceCheck(run, violations);
         PositionCheck positions = new PositionCheck(run, violations);
-        Records records = new Records(byKey, byOrder, run, prices, positions, violations);
+        Records records = new Records(byKey, byOrder, run, positions, violations);
         records.readPositions(client.resolveSibling(POSITION_RECORD));
         records.readFaults(client.resolveSibling(FAULT_RECORD));
         records.readClient(client);
@@ -107,10 +107,12 @@ public final class Audit {
         Promises promises = new Promises(run, options, violations);
         ExpiryCheck expiry = new ExpiryCheck(run, options, violations);
         ClosingCheck closes = new ClosingCheck(run, violations);
+        ReleaseCheck releases = new ReleaseCheck(run, options, violations);
         EndCheck ends = new EndCheck(run, options, violations);
         byOrder.drain(lines -> {
             Parent parent = new Parent(lines, violations);
             promises.check(parent);
+            releases.check(parent);
             run.outages.add(parent);
             expiry.add(parent);
             ends.add(parent);

@@ -70,6 +70,10 @@ final class Line {
 
     /** For a submit, how much more a contract it may pay to save time. */
     long payForSpeed;
+    // For a submit; each is 0 if it was not given.
+    long displaySize;
+    long sliceMicros;
+    long stopPrice;
     /** When a report's request began, or when a submit or a child left. */
     long began = NEVER;
 
@@ -152,6 +156,9 @@ final class Line {
             value,
             tradedFee,
             tradedValue,
+            displaySize,
+            sliceMicros,
+            stopPrice,
             workFor,
             payForSpeed
         }) {
@@ -192,6 +199,9 @@ final class Line {
         line.value = in.readLong();
         line.tradedFee = in.readLong();
         line.tradedValue = in.readLong();
+        line.displaySize = in.readLong();
+        line.sliceMicros = in.readLong();
+        line.stopPrice = in.readLong();
         line.workFor = in.readLong();
         line.payForSpeed = in.readLong();
         return line;

@@ -34,6 +34,7 @@ final class Outages {
     private final Map<String, Long> storedAt = new HashMap<>();
     private boolean complete;
     private long jitterMicros;
+    private long clocksInDoubtFrom = Spans.FOR_EVER;
 
     /** Takes a line of the simulator's record. */
     void read(LineFields fields) {
@@ -46,6 +47,7 @@ final class Outages {
             case "fault" -> failovers.add(t, t + FAILOVER_MICROS);
             case "killSwitch" -> switches.add(t, Spans.FOR_EVER);
             case "mostWereSlow" -> mostWereSlow.add(t, Spans.FOR_EVER);
+            case "clocksInDoubt" -> clocksInDoubtFrom = Math.min(clocksInDoubtFrom, t);
             case "noMajority" -> addSpan(withoutMajority, fields);
             case "slowClocks" -> addSpan(slowClocks, fields);
             case "heldUp" -> of(heldUp, fields.text("venue")).add(fields.whole("from", 0), t + jitterMicros);
@@ -126,6 +128,11 @@ final class Outages {
     /** When the order was known to have ended, and its trader could reach no router that would say so. */
     Spans endedUnheard(String orderId, String trader) {
         return of(stranded, trader).without(Spans.of(0, storedAt.getOrDefault(orderId, Spans.FOR_EVER)));
+    }
+
+    /** Whether the log's time may be wrong by then. It never goes back, so a fast clock's error lasts. */
+    boolean clocksInDoubtBy(long t) {
+        return clocksInDoubtFrom <= t;
     }
 
     boolean killSwitchBy(long t) {

@@ -144,6 +144,7 @@ final class Parent {
             }
         } else if (line.kind == Line.Kind.REDUCE) {
             child.size = Math.min(child.size, line.size);
+            child.reductions.add(line);
         } else if (line.kind == Line.Kind.REST) {
             child.restedAt = line.t;
         } else if (line.kind == Line.Kind.CORRECTION) {
@@ -160,6 +161,7 @@ final class Parent {
         final Line order;
         final List<Line> fills = new ArrayList<>(2);
         final List<Line> corrections = new ArrayList<>(0);
+        final List<Line> reductions = new ArrayList<>(0);
 
         @Nullable
         Line done;

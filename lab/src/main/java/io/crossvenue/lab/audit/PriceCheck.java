@@ -25,7 +25,7 @@ final class PriceCheck {
     private final Violations violations;
     private final PriceExcuses excuses;
     private final SizeCaps caps;
-    private final BestPrices prices = new BestPrices();
+    private final BestPrices prices;
 
     private final List<Miss> doubtful = new ArrayList<>();
 
@@ -42,13 +42,9 @@ final class PriceCheck {
     PriceCheck(RunFacts run, Violations violations) {
         this.run = run;
         this.violations = violations;
+        prices = run.bestPrices;
         excuses = new PriceExcuses(run, prices);
         caps = new SizeCaps(run);
-    }
-
-    /** Call it for every best price before the first order. */
-    void read(String venue, LineFields best) {
-        prices.read(venue, best);
     }
 
     void add(Parent parent) {

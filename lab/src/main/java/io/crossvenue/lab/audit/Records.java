@@ -30,7 +30,6 @@ final class Records {
     private final LinePartitions byKey;
     private final LinePartitions byOrder;
     private final RunFacts run;
-    private final PriceCheck prices;
     private final PositionCheck positions;
     private final Violations violations;
 
@@ -38,11 +37,9 @@ final class Records {
             LinePartitions byKey,
             LinePartitions byOrder,
             RunFacts run,
-            PriceCheck prices,
             PositionCheck positions,
             Violations violations) {
         this.positions = positions;
-        this.prices = prices;
         this.byKey = byKey;
         this.byOrder = byOrder;
         this.run = run;
@@ -102,7 +99,7 @@ final class Records {
                 case "close" -> facts.upset(t);
                 case "balance" -> facts.freeCash.put(t, fields.money("free"));
                 case "resolve" -> positions.resolved(venue, fields);
-                case "best" -> prices.read(venue, fields);
+                case "best" -> run.bestPrices.read(venue, fields);
                 case "withheld" -> byOrder.add(ofChild(Kind.WITHHELD, venue, fields));
                 case "cancelRead" -> byOrder.add(ofChild(Kind.CANCEL_READ, venue, fields));
                 case "order" -> byOrder.add(child(venue, fields));
@@ -184,6 +181,9 @@ final class Records {
         long workForMs = fields.wholeOr("workForMs", Line.NEVER);
         submit.workFor = workForMs == Line.NEVER ? Line.NEVER : workForMs * 1_000;
         submit.payForSpeed = fields.moneyOr("payForSpeed", 0);
+        submit.displaySize = fields.sizeChange("displaySize");
+        submit.sliceMicros = fields.wholeOr("sliceMs", 0) * 1_000;
+        submit.stopPrice = fields.moneyOr("stopPrice", 0);
         String venues = fields.textOrEmpty("venues");
         submit.venues = venues.isEmpty() ? "" : "," + venues + ",";
         run.submitted(submit);

@@ -15,6 +15,7 @@ final class RunFacts {
             Set.of(Kind.ANSWERED, Kind.CANCEL_DUE, Kind.CANCEL_READ, Kind.WITHHELD);
 
     final Outages outages = new Outages();
+    final BestPrices bestPrices = new BestPrices();
     long retries;
     boolean hasCloses;
     long readsFailed;

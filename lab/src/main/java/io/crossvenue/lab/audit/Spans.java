@@ -43,6 +43,13 @@ public final class Spans {
         return left;
     }
 
+    /** Each span without its first so many microseconds. */
+    Spans begunLater(long micros) {
+        Spans later = new Spans();
+        ends.forEach((from, until) -> later.add(from + micros, until));
+        return later;
+    }
+
     /** How much time is in both. */
     long shared(Spans other) {
         return length() - without(other).length();

@@ -20,6 +20,12 @@
  *       from the venues' records, or no router gave them. The answers are in {@code positions.jsonl}.
  *   <li><b>{@code closed-past-zero}:</b> A {@code reduceOnly} order closed more than its trader held on a venue. A bust
  *       counts once the router has had a second to act on it, or ten to hear of it.
+ *   <li><b>{@code display-exceeded}:</b> More than an order's {@code displaySize} rested at one time.
+ *   <li><b>{@code slice-early}:</b> A child or a fill took an order past the slices that could have been due. An order is not
+ *       judged once the simulator has left a shard with a wrong clock and no majority of right ones.
+ *   <li><b>{@code stop-early}:</b> A stop sent a child, although since its submit some venue had always shown another
+ *       firm's price that was short of it. A price counts as it does for the best price, below. On real processes it
+ *       must have stood for 2 s more.
  *   <li><b>{@code price-passed-over}:</b> An {@code ioc} order paid more, or filled less, while a better price stood on
  *       a venue that it never tried.
  *   <li><b>{@code correction-missed}, {@code correction-invented}:</b> A trader had not heard of a correction after 10

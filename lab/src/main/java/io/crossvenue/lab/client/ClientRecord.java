@@ -3,6 +3,7 @@ package io.crossvenue.lab.client;
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.money.Sizes;
+import io.crossvenue.core.order.ExtraTerms;
 import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.lab.scenario.Scenario;
@@ -20,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>{@code run}: {@code version} (1), {@code timedFrom}, {@code timedUntil}, {@code mayPause}, and
  *       {@code cancelAllMicros}: the time that standing orders add for ending.
  *   <li>{@code submit}: {@code key, side, contract, size, limit, timeInForce, timed, shard, via, sent}; perhaps
- *       {@code expireAt, workForMs, venues, reduceOnly, burst}. Its {@code t} is when it was due.
+ *       {@code expireAt, workForMs, venues, displaySize, sliceMs, stopPrice,
+ *       reduceOnly, burst}. Its {@code t} is when it was due.
  *   <li>{@code ack}, {@code refused}, {@code retry}, {@code cancel}: {@code key}, with {@code orderId} or
  *       {@code reason}.
  *   <li>{@code report}: {@code orderId, status, filled}, and {@code asked} if it answers a request that began then.
@@ -86,6 +88,16 @@ public final class ClientRecord {
         }
         if (!options.venues().isEmpty()) {
             text("venues", String.join(",", options.venues()));
+        }
+        ExtraTerms extra = options.extra();
+        if (extra.displaySize() != 0) {
+            size("displaySize", extra.displaySize());
+        }
+        if (extra.sliceMillis() != 0) {
+            value("sliceMs", extra.sliceMillis());
+        }
+        if (extra.stopPrice() != 0) {
+            text("stopPrice", Dollars.priceText(extra.stopPrice()));
         }
         if (options.reduceOnly()) {
             flag("reduceOnly", true);

@@ -1,6 +1,5 @@
 package io.crossvenue.lab.load;
 
-import io.crossvenue.core.order.ExtraTerms;
 import io.crossvenue.api.fix.report.Answers;
 import io.crossvenue.api.fix.report.ExecutionReport;
 import io.crossvenue.api.fix.report.Reporter;
@@ -8,6 +7,7 @@ import io.crossvenue.api.fix.request.Codes;
 import io.crossvenue.api.fix.session.AcceptorSession;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.money.Sizes;
+import io.crossvenue.core.order.ExtraTerms;
 import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.fix.FixConnection;

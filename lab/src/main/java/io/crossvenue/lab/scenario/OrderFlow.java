@@ -25,6 +25,9 @@ public record OrderFlow(
         List<BigDecimal> iocReach,
         List<BigDecimal> gtdReach,
         List<Double> gtdLifeMs,
+        double icebergShare,
+        double slicedShare,
+        double stopShare,
         double cancelShare,
         double repeatShare,
         @Nullable Double enterWithinMs,
@@ -46,6 +49,9 @@ public record OrderFlow(
         Bounds.range("iocReach", iocReach, -1, 1);
         Bounds.range("gtdReach", gtdReach, -1, 1);
         Bounds.range("gtdLifeMs", gtdLifeMs, 1, 86_400_000);
+        Bounds.within("icebergShare", icebergShare, 0, 1);
+        Bounds.within("slicedShare", slicedShare, 0, 1);
+        Bounds.within("stopShare", stopShare, 0, 1);
         Bounds.within("cancelShare", cancelShare, 0, 1);
         Bounds.within("repeatShare", repeatShare, 0, 1);
         Bounds.within("enterWithinMs", enterWithinMs, 0, 86_400_000);
@@ -74,6 +80,9 @@ public record OrderFlow(
                 Objects.requireNonNullElse(burst.reach(), iocReach),
                 Objects.requireNonNullElse(burst.reach(), gtdReach),
                 gtdLifeMs,
+                icebergShare,
+                slicedShare,
+                stopShare,
                 cancelShare,
                 repeatShare,
                 enterWithinMs,

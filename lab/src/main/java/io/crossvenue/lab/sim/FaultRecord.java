@@ -31,6 +31,7 @@ import java.util.stream.Stream;
  *   <li>{@code noMajority}, {@code slowClocks}: {@code shard, from}. Until now, the shard had no majority that was sound
  *       and linked, leaving out a router in its {@link Displacement}; or it had a slow clock, and no majority of right ones.
  *   <li>{@code mostWereSlow}: by now, as many clocks have been slow as make a shard's majority.
+ *   <li>{@code clocksInDoubt}: for the first time, a shard has a wrong clock, and no majority of right ones.
  *   <li>{@code heldUp}: {@code venue, from}. Until now, some router was paused or cut off from the venue.
  *   <li>{@code venueStalled}: {@code venue, from}. Until now, the venue's process stood still, which its own record cannot show.
  *   <li>{@code stranded}: {@code trader, from}. Until now, the trader was on a router in its {@link Displacement}, and some
@@ -63,6 +64,7 @@ final class FaultRecord {
     private long changedAt;
     private long lookedAt;
     private boolean switched;
+    private boolean clocksDoubted;
 
     private record Replica(int shard, SimRouter router) {}
 
@@ -103,6 +105,12 @@ final class FaultRecord {
                         new Spell("noMajority", "shard", Integer.toString(shard)),
                         !hasMajority(voters(shard, replicas), replicas.size()));
                 follow(new Spell("slowClocks", "shard", Integer.toString(shard)), hasSlowClocks(replicas));
+                if (!clocksDoubted
+                        && lacksRightClocks(replicas)
+                        && replicas.stream().anyMatch(router -> router.skewMicros() != 0)) {
+                    clocksDoubted = true;
+                    line("clocksInDoubt", lookedAt);
+                }
             }
             cluster.venues
                     .machinesByName()
@@ -258,10 +266,14 @@ final class FaultRecord {
     }
 
     private boolean hasSlowClocks(List<SimRouter> replicas) {
+        return lacksRightClocks(replicas) && replicas.stream().anyMatch(router -> router.skewMicros() < 0);
+    }
+
+    private boolean lacksRightClocks(List<SimRouter> replicas) {
         long right = replicas.stream()
                 .filter(router -> isSound(router) && router.skewMicros() == 0)
                 .count();
-        return right <= replicas.size() / 2 && replicas.stream().anyMatch(router -> router.skewMicros() < 0);
+        return right <= replicas.size() / 2;
     }
 
     private boolean mayHoldUp(Machine venue) {

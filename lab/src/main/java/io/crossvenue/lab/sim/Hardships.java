@@ -26,7 +26,11 @@ final class Hardships {
         CLOSES_AMONG_MIXED_STEPS(0.04),
         MANY_CHILDREN(0.02),
         CHILDREN_LEFT_TO_AN_OPERATOR(0.04),
-        LITTLE_CASH_AND_LOST_ACKS(0.04);
+        LITTLE_CASH_AND_LOST_ACKS(0.04),
+        ICEBERGS(0.03),
+        SLICES(0.03),
+        STOPS(0.03),
+        WORKED_ORDERS_AMONG_BUSTS(0.05);
 
         private final double shareOfSeeds;
 
@@ -97,6 +101,13 @@ final class Hardships {
             case MANY_CHILDREN -> workThinBooks();
             case CHILDREN_LEFT_TO_AN_OPERATOR -> loseChildrenForGood(anyVenue());
             case LITTLE_CASH_AND_LOST_ACKS -> someVenues().forEach(this::prefund);
+            case ICEBERGS -> work("icebergShare");
+            case SLICES -> work("slicedShare");
+            case STOPS -> work("stopShare");
+            case WORKED_ORDERS_AMONG_BUSTS -> {
+                work("icebergShare", "slicedShare", "stopShare");
+                sets.add("faults.bust=" + pick(0.02, 0.2));
+            }
         }
     }
 
@@ -109,6 +120,14 @@ final class Hardships {
                 .filter(venue -> !venue.equals(whole))
                 .limit(random.nextInt(1, 4))
                 .forEach(this::fillFractions);
+    }
+
+    /** Orders live for several slices. {@link TraderHabits} amends them, and makes some of them closes. */
+    private void work(String... shares) {
+        sets.add("orders.gtdLifeMs=[1500, 6000]");
+        for (String share : shares) {
+            sets.add("orders." + share + "=" + pick(0.4, 0.8));
+        }
     }
 
     /** A few large orders take each small refill. */

@@ -5,10 +5,12 @@ import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Correction;
+import io.crossvenue.core.order.ExtraTerms;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.core.order.Outcome;
+import io.crossvenue.core.order.Released;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.Traded;
@@ -44,6 +46,9 @@ final class TraderHabits implements FrontDialer.Habits {
         REDUCE_ONLY,
         RESTING_CLOSE,
         CLOSE_AMONG_MIXED_STEPS,
+        ICEBERG_REFILLED,
+        LATER_SLICE_RELEASED,
+        STOP_TRIGGERED_LATER,
         LATE_REPEAT,
         READ_ELSEWHERE,
         AMENDED,
@@ -113,13 +118,38 @@ final class TraderHabits implements FrontDialer.Habits {
                 Outcome.YES.price(yes.limit(), Outcome.NO),
                 yes.timeInForce(),
                 yes.expireAtMicros(),
-                yes.options());
+                yes.options().with(inNo(yes.options().extra())));
+    }
+
+    private static ExtraTerms inNo(ExtraTerms yes) {
+        return yes.stopPrice() == 0 ? yes : yes.withStopPrice(Outcome.YES.price(yes.stopPrice(), Outcome.NO));
+    }
+
+    private void countReleases(Order order) {
+        ExtraTerms extra = order.terms().options().extra();
+        Released released = order.released();
+        if (extra.displaySize() != 0
+                && order.children().stream()
+                                .filter(child -> child.intent().resting() && child.filled() > 0)
+                                .count()
+                        > 1) {
+            world.count(Whim.ICEBERG_REFILLED);
+        }
+        if (released != null && released.triggeredAtMicros() > order.createdAtMicros()) {
+            world.count(Whim.STOP_TRIGGERED_LATER);
+        }
+        if (released != null && released.atMicros() > Math.max(released.triggeredAtMicros(), order.createdAtMicros())) {
+            world.count(Whim.LATER_SLICE_RELEASED);
+        }
     }
 
     @Override
     public OrderUpdate hear(Order order) {
         checker.heard(order);
         operator.sees(order);
+        if (order.isFinal()) {
+            countReleases(order);
+        }
         if (amendShare > 0 && !order.terms().immediate() && considered.add(order.id())) {
             for (int number = 1; random.nextDouble() < amendShare; number++) {
                 amendLater(order, order.key().clientOrderId() + "." + number);

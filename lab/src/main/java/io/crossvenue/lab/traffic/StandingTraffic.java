@@ -1,5 +1,6 @@
 package io.crossvenue.lab.traffic;
 
+import io.crossvenue.core.order.ExtraTerms;
 import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
@@ -10,6 +11,8 @@ import io.crossvenue.lab.scenario.Scenario;
 import io.crossvenue.lab.scenario.StandingOrders;
 import io.crossvenue.venue.random.Streams;
 import io.crossvenue.venue.random.Zipf;
+import java.math.BigDecimal;
+import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -55,9 +58,15 @@ public final class StandingTraffic {
         int contract = contracts.sample(random);
         Side side = Traffic.side(flow, random);
         long size = Traffic.size(flow, random);
-        int limit = prices.limit(contract, side, Traffic.uniform(standing.reach(), random));
+        List<BigDecimal> stopReach = standing.stopReach();
+        double toStop = stopReach == null ? 0 : Traffic.uniform(stopReach, random);
+        int limit = prices.limit(contract, side, toStop + Traffic.uniform(standing.reach(), random));
         TimeInForce timeInForce = expireAtMicros == 0 ? TimeInForce.GTC : TimeInForce.GTD;
         Terms terms = new Terms(side, Outcome.YES, size, limit, timeInForce, expireAtMicros, OrderOptions.NONE);
+        if (stopReach != null) {
+            terms = terms.with(
+                    terms.options().with(ExtraTerms.NONE.withStopPrice(prices.limit(contract, side, toStop))));
+        }
         String id = idPrefix + "s" + ++count;
         return new PlannedOrder(
                 dueMicros, trader, Scenario.contractName(contract), id, terms, 0, 0, false, false, false);

@@ -24,6 +24,7 @@ public final class Traffic {
     private final long startMicros;
     private final String idPrefix;
     private final Arrivals arrivals;
+    private final WorkedTerms worked;
     private final ReferencePrices prices;
     private long count;
 
@@ -38,6 +39,7 @@ public final class Traffic {
         this.idPrefix = idPrefix;
         arrivals = new Arrivals(scenario);
         prices = new ReferencePrices(scenario);
+        worked = new WorkedTerms(scenario, prices);
     }
 
     /** Null once the time is over. */
@@ -69,12 +71,14 @@ public final class Traffic {
             options = options.withPayForSpeed(Dollars.limit("payForSpeed", payForSpeed));
         }
 
+        Terms terms =
+                new Terms(side, Outcome.YES, size, limit, ioc ? TimeInForce.IOC : TimeInForce.GTD, expireAt, options);
         return new PlannedOrder(
                 due,
                 arrival.trader(),
                 Scenario.contractName(arrival.contract()),
                 idPrefix + ++count,
-                new Terms(side, Outcome.YES, size, limit, ioc ? TimeInForce.IOC : TimeInForce.GTD, expireAt, options),
+                worked.addTo(terms, flow, arrival.contract(), life),
                 ioc ? 0 : cancelAt,
                 readAt,
                 random.nextDouble() < flow.repeatShare(),

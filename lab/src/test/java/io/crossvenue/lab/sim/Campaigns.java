@@ -25,6 +25,10 @@ final class Campaigns {
                 || Stream.of(
                                 Hardships.Kind.CLOSES_AMONG_MIXED_STEPS,
                                 Hardships.Kind.MANY_CHILDREN,
+                                Hardships.Kind.ICEBERGS,
+                                Hardships.Kind.SLICES,
+                                Hardships.Kind.STOPS,
+                                Hardships.Kind.WORKED_ORDERS_AMONG_BUSTS,
                                 Hardships.Kind.CHILDREN_LEFT_TO_AN_OPERATOR,
                                 Hardships.Kind.LITTLE_CASH_AND_LOST_ACKS)
                         .anyMatch(kind -> kind.isDrawnBy(seed));

@@ -1,0 +1,161 @@
+package io.crossvenue.lab.audit;
+
+import io.crossvenue.lab.audit.BestPrices.Side;
+import io.crossvenue.lab.audit.Parent.Child;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** Checks icebergs, sliced orders and stops against what the venues saw of them. */
+final class ReleaseCheck {
+    /** How much longer than its feed's lag a price must have stood for a router to have seen it. */
+    private static final long SEEN_WITHIN_MICROS = 100_000;
+    /** A real router can stall with no record of it, and then act on the books as they were. */
+    private static final long STALL_MICROS = 2_000_000;
+    /** A leader's clock follows the others' by readings, which take a trip. */
+    private static final long CLOCK_READING_MICROS = 5_000;
+
+    private final RunFacts run;
+    private final Violations violations;
+    private final long slackMicros;
+
+    ReleaseCheck(RunFacts run, Audit.Options options, Violations violations) {
+        this.run = run;
+        this.violations = violations;
+        slackMicros = options.clockSlackMicros();
+    }
+
+    void check(Parent parent) {
+        Line submit = parent.submit;
+        if (submit == null || parent.children.isEmpty()) {
+            return;
+        }
+        // An operator's word may have freed the size of a child that lived on.
+        if (submit.displaySize != 0 && !parent.settledByHand()) {
+            showsNoMore(parent, submit);
+        }
+        if (submit.sliceMicros != 0 && !parent.settledByHand()) {
+            keepsToItsSlices(parent, submit);
+        }
+        if (submit.stopPrice != 0) {
+            waitsForItsStop(parent, submit);
+        }
+    }
+
+    private void showsNoMore(Parent parent, Line submit) {
+        NavigableMap<Long, Long> changes = new TreeMap<>();
+        for (Child child : parent.children) {
+            if (child.restedAt != Line.NEVER) {
+                addShown(child, changes);
+            }
+        }
+        long shown = 0;
+        for (var change : changes.entrySet()) {
+            shown += change.getValue();
+            if (shown > submit.displaySize) {
+                violations.add(
+                        "display-exceeded",
+                        "%s had %s resting at t=%d, and may show %s"
+                                .formatted(
+                                        parent.id,
+                                        Line.contracts(shown),
+                                        change.getKey(),
+                                        Line.contracts(submit.displaySize)));
+                return;
+            }
+        }
+    }
+
+    private static void addShown(Child child, NavigableMap<Long, Long> changes) {
+        long shown = child.order.size;
+        long filled = 0;
+        changes.merge(child.restedAt, shown, Long::sum);
+        for (Line step : Stream.of(child.fills.stream(), child.reductions.stream(), Stream.ofNullable(child.done))
+                .flatMap(lines -> lines)
+                .sorted(Comparator.comparingLong(line -> line.t))
+                .toList()) {
+            long left = switch (step.kind) {
+                case FILL -> shown - step.size;
+                case REDUCE -> Math.min(shown, step.size - filled);
+                default -> 0;
+            };
+            filled += step.kind == Line.Kind.FILL ? step.size : 0;
+            changes.merge(Math.max(step.t, child.restedAt), Math.max(0, left) - shown, Long::sum);
+            shown = Math.max(0, left);
+        }
+    }
+
+    /** A child holds its whole size beside all that filled before it was read, unless it came too late to be taken. */
+    private void keepsToItsSlices(Parent parent, Line submit) {
+        List<Line> steps = new ArrayList<>();
+        parent.children.stream()
+                .filter(child -> child.done == null || !child.done.status.matches("rejected|lost"))
+                .forEach(child -> steps.add(child.order));
+        steps.addAll(parent.fills());
+        steps.sort(Comparator.comparingLong(line -> line.t));
+        long firstChildAt = parent.children.get(0).order.t;
+        long beganBy = submit.stopPrice == 0 ? Math.min(firstChildAt, submit.ackedAt) : firstChildAt;
+        long filled = 0;
+        for (Line step : steps) {
+            long used = filled + step.size;
+            filled = step.kind == Line.Kind.FILL ? used : filled;
+            long due = mostDue(submit, beganBy, step.t);
+            if (used > due && !run.outages.clocksInDoubtBy(step.t)) {
+                violations.add(
+                        "slice-early",
+                        "%s had filled or sent %s by t=%d, when at most %s was due"
+                                .formatted(parent.id, Line.contracts(used), step.t, Line.contracts(due)));
+                return;
+            }
+        }
+    }
+
+    /** The slices began between the submit and that time. For each number of slices that this allows, the earliest start releases the most. */
+    private long mostDue(Line submit, long beganBy, long t) {
+        long slack = slackMicros + CLOCK_READING_MICROS + run.outages.jitterMicros();
+        long earliest = submit.t - slack;
+        double most = 0;
+        for (long count = slices(submit, beganBy + slack); count <= slices(submit, earliest); count++) {
+            long start = Math.max(earliest, submit.expireAt - count * submit.sliceMicros);
+            double begun =
+                    1 + Math.floor((double) (t + slack - start) * (double) count / (double) (submit.expireAt - start));
+            most = Math.max(most, begun / (double) count);
+        }
+        return (long) Math.ceil(most * (double) submit.size);
+    }
+
+    private static long slices(Line submit, long start) {
+        return Math.max(0, submit.expireAt - start - 1) / submit.sliceMicros + 1;
+    }
+
+    /** The stop may have triggered at any moment before its first child, so each of those must be ruled out by some venue. */
+    private void waitsForItsStop(Parent parent, Line submit) {
+        long from = submit.t - slackMicros;
+        long until = parent.children.get(0).order.t;
+        Spans possible = Spans.of(from, until);
+        for (String venue : run.venueNames()) {
+            VenueFacts facts = run.venue(venue);
+            long lag = facts.feedLagMicros()
+                    + SEEN_WITHIN_MICROS
+                    + (run.outages.complete() ? run.outages.jitterMicros() : STALL_MICROS);
+            Spans shortOfIt = run.bestPrices
+                    .othersBest(
+                            new Side(venue, submit.contract, !submit.buy),
+                            from - lag,
+                            until,
+                            price -> submit.buy ? price < submit.stopPrice : price > submit.stopPrice)
+                    .without(facts.unsteady)
+                    .without(run.outages.heldUp(venue));
+            possible = possible.without(shortOfIt.begunLater(lag));
+        }
+        if (from < until && possible.length() == 0) {
+            violations.add(
+                    "stop-early",
+                    "%s sent a child at t=%d, before the market had reached its stop of %s"
+                            .formatted(parent.id, until, Line.dollars(submit.stopPrice)));
+        }
+    }
+}

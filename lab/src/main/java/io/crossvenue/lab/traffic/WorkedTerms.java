@@ -1,0 +1,46 @@
+package io.crossvenue.lab.traffic;
+
+import io.crossvenue.core.money.Sizes;
+import io.crossvenue.core.order.ExtraTerms;
+import io.crossvenue.core.order.Terms;
+import io.crossvenue.lab.scenario.OrderFlow;
+import io.crossvenue.lab.scenario.Scenario;
+import io.crossvenue.venue.random.Streams;
+import java.util.random.RandomGenerator;
+
+/** Makes some {@code gtd} orders icebergs, sliced orders and stops. It has a random stream of its own, so all others stay as they were. */
+final class WorkedTerms {
+    private static final int SLICES_MAX = 8;
+
+    private final RandomGenerator random;
+    private final ReferencePrices prices;
+
+    WorkedTerms(Scenario scenario, ReferencePrices prices) {
+        random = Streams.of(scenario.seed(), "worked terms");
+        this.prices = prices;
+    }
+
+    Terms addTo(Terms plain, OrderFlow flow, int contract, long lifeMicros) {
+        if (plain.immediate() || flow.icebergShare() + flow.slicedShare() + flow.stopShare() == 0) {
+            return plain;
+        }
+        long contracts = Sizes.whole(plain.size());
+        Terms terms = plain;
+        ExtraTerms extra = plain.options().extra();
+        if (random.nextDouble() < flow.icebergShare()) {
+            extra = extra.withDisplaySize(Sizes.of(1 + (long) ((double) contracts * random.nextDouble(0.05, 0.5))));
+        }
+        if (random.nextDouble() < flow.slicedShare()) {
+            long slices = Math.min(contracts, random.nextInt(2, SLICES_MAX + 1));
+            extra = extra.withSliceMillis(Math.max(ExtraTerms.SLICE_MILLIS_MIN, lifeMicros / 1_000 / slices + 2));
+        }
+        if (random.nextDouble() < flow.stopShare()) {
+            // From a little short of the market to a few moves past it. Most can trade when they trigger.
+            double reach = random.nextDouble(-0.02, 0.015);
+            extra = extra.withStopPrice(prices.limit(contract, plain.side(), reach));
+            terms = plain.with(
+                    plain.size(), prices.limit(contract, plain.side(), reach + random.nextDouble(-0.01, 0.05)));
+        }
+        return terms.with(terms.options().with(extra));
+    }
+}

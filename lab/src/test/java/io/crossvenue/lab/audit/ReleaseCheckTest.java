@@ -1,0 +1,96 @@
+package io.crossvenue.lab.audit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Order W buys 100 from 1 s until 11 s. The tests look only at the violations of its working terms. */
+class ReleaseCheckTest {
+    @TempDir
+    Path folder;
+
+    @ParameterizedTest
+    @CsvSource({
+        "6, fill, false",
+        "7, fill, true",
+        "6, reduce, false",
+        "7, reduce, true",
+        "10, done, false",
+        "1, query, true"
+    })
+    void anIcebergShowsOnlyWhatItsFirstChildHasGivenUp(long refill, String event, boolean broken) {
+        RunRecords run = order("'displaySize':10");
+        rest(run, 1_010, "alder", "W-1", 10);
+        switch (event) {
+            case "fill" -> run.fill(1_500, "alder", "W-1", 6, "0.50", "0");
+            case "reduce" -> run.venue(1_500, "alder", "reduce", "W-1", "'size':4");
+            case "done" -> run.done(1_500, "alder", "W-1", "cancelled");
+            default -> run.venue(1_500, "alder", event, "W-1", "");
+        }
+        rest(run, 1_510, "birch", "W-2", refill);
+        run.child(1_600, "birch", "W-3", 50).done(1_600, "birch", "W-3", "cancelled");
+
+        assertThat(kinds(run)).isEqualTo(broken ? List.of("display-exceeded") : List.of());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3510, 25, false, false", "3450, 25, false, true", "3510, 26, false, true", "3450, 25, true, false"})
+    void theSecondOfFourSlicesIsDueAfterAQuarterOfTheTime(long atMs, long size, boolean wrongClocks, boolean broken) {
+        RunRecords run = order("'sliceMs':3000")
+                .child(1_010, "alder", "W-1", 25)
+                .fill(1_011, "alder", "W-1", 25, "0.50", "0")
+                .child(atMs, "alder", "W-2", size);
+        if (wrongClocks) {
+            run.fault(2_000, "clocksInDoubt", "'shard':0");
+        }
+
+        assertThat(kinds(run)).isEqualTo(broken ? List.of("slice-early") : List.of());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4000, 10, false", "6000, 10, true", "6000, 0, false"})
+    void aStopWaitsWhileAnyVenueHasAnotherFirmsOfferShortOfIt(long birchUntilMs, long others, boolean broken) {
+        RunRecords run = order("'stopPrice':'0.52'").child(5_000, "alder", "W-1", 100);
+        offer(run, "alder", 0, 3_000, "0.50", 10);
+        offer(run, "alder", 3_000, 6_000, "0.52", 10);
+        offer(run, "birch", 2_000, birchUntilMs, "0.51", others);
+
+        assertThat(kinds(run)).isEqualTo(broken ? List.of("stop-early") : List.of());
+    }
+
+    private static RunRecords order(String terms) {
+        return RunRecords.oneGoodOrder()
+                .simulated()
+                .submit(1_000, "W", 100, "'timeInForce':'gtd','expireAt':11000000," + terms)
+                .ack(1_005, "W", "W");
+    }
+
+    private static void rest(RunRecords run, long ms, String venue, String id, long size) {
+        run.venue(
+                        ms,
+                        venue,
+                        "order",
+                        id,
+                        "'contract':'C0','side':'buy','price':'0.50','timeInForce':'gtc','size':" + size)
+                .venue(ms, venue, "rest", id, "");
+    }
+
+    private static void offer(RunRecords run, String venue, long fromMs, long untilMs, String price, long others) {
+        run.line(
+                "venues/" + venue + ".jsonl",
+                untilMs,
+                "best",
+                "'contract':'C0','side':'sell','price':'%s','size':10,'fee':'0','worstFee':'0','from':%d,'others':%d"
+                        .formatted(price, fromMs * 1_000, others));
+    }
+
+    private List<String> kinds(RunRecords run) {
+        return run.kinds(folder, Audit.Options.STRICT).stream()
+                .filter(kind -> kind.matches("display-exceeded|slice-early|stop-early|bad-record"))
+                .toList();
+    }
+}
