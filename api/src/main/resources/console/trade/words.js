@@ -33,6 +33,7 @@ const REASONS = {
   "no-funds": "The size within the limit is on a venue where the desk has too little cash.",
   "nothing-to-close": "Nothing is left to close.",
   "distance-limit": "Its limit was too far from the market when its stop triggered.",
+  "loss-limit": "You broke your limit on daily loss, and may only close until an operator lifts that.",
   "router-error": "The router failed on it, and has alerted the operators.",
   "no-venue": "No venue could be reached.",
   "child-cap": "It reached its cap on children.",

@@ -21,7 +21,8 @@ public record LimitsEntry(
         @Nullable String messagesPerSec,
         @Nullable String children,
         @Nullable String enterWithinMs,
-        @Nullable String deskPosition) {
+        @Nullable String deskPosition,
+        @Nullable String dailyLoss) {
     /** Removes a limit. A trader who has none of their own has the desk's. */
     public static final String NONE = "none";
 
@@ -34,16 +35,17 @@ public record LimitsEntry(
             "messagesPerSec",
             "children",
             "enterWithinMs",
-            "deskPosition");
+            "deskPosition",
+            "dailyLoss");
 
     /** Asks for each limit by its name. */
     public static LimitsEntry of(Function<String, @Nullable String> given) {
         String[] each = NAMES.stream().map(given).toArray(String[]::new);
-        return new LimitsEntry(each[0], each[1], each[2], each[3], each[4], each[5], each[6], each[7]);
+        return new LimitsEntry(each[0], each[1], each[2], each[3], each[4], each[5], each[6], each[7], each[8]);
     }
 
     static boolean isInDollars(String name) {
-        return name.equals("orderValue") || name.equals("distance");
+        return name.equals("orderValue") || name.equals("distance") || name.equals("dailyLoss");
     }
 
     /**
@@ -72,7 +74,9 @@ public record LimitsEntry(
                         (int) limit.whole("messagesPerSec", messagesPerSec, old.messagesPerSec(), Integer.MAX_VALUE),
                         (int) limit.whole("children", children, old.children(), Limits.CHILDREN_MAX),
                         (int) limit.whole("enterWithinMs", enterWithinMs, old.enterWithinMillis(), Integer.MAX_VALUE),
-                        limit.whole("deskPosition", deskPosition, old.deskPositionContracts(), Long.MAX_VALUE))
+                        limit.whole("deskPosition", deskPosition, old.deskPositionContracts(), Long.MAX_VALUE),
+ limit.read("dailyLoss", dailyLoss, old.dailyLossMicros(), Dollars::micros),
+ old.day())
                 .checked();
     }
 

@@ -44,6 +44,24 @@ class OrderCommandsTest {
     }
 
     @Test
+    void aTraderWhoLosesMoreThanTheDaysLimitMayOnlyCloseUntilThatIsLifted() throws Exception {
+        assertThat(terminal.ok("admin limits --day-starts 17:00 --zone America/New_York"))
+                .contains("17:00", "America/New_York");
+        assertThat(terminal.refused("admin limits --zone Mars")).contains("name of a time zone");
+        terminal.ok("admin limits --trader T5 --daily-loss 50");
+        CLUSTER.setBook("alder", "C3", "0.30 10000", "0.70 10000");
+        terminal.await("book C3", "alder 0.70");
+
+        terminal.ok("buy C3 1000 0.80 --as T5");
+
+        terminal.await("admin history", "T5 from", "in breach");
+        assertThat(terminal.refused("buy C3 1 0.80 --as T5")).contains("limit on daily loss", "admin unkill trader T5");
+        assertThat(terminal.ok("sell C3 1 0.20 --as T5 --reduce-only")).contains("Status filled");
+        terminal.ok("admin unkill trader T5");
+        assertThat(terminal.ok("buy C3 1 0.80 --as T5")).contains("Status filled");
+    }
+
+    @Test
     void anOperatorExplainsAndCancelsAnyTradersOrderByAChildsId() throws Exception {
         String child = terminal.json("buy C1 10 0.40 --as T2 --tif gtc")
                         .path("orderId")

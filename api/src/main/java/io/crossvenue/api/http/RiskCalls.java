@@ -1,5 +1,8 @@
 package io.crossvenue.api.http;
 
+import io.crossvenue.api.json.TradingDayJson;
+import java.util.stream.Stream;
+import java.util.List;
 import io.crossvenue.api.json.DeskJson;
 import io.crossvenue.api.json.JsonFields;
 import io.crossvenue.config.LimitsEntry;
@@ -13,6 +16,8 @@ import java.util.concurrent.CompletableFuture;
 
 /** Limits and kill switches. */
 final class RiskCalls {
+    private static final List<String> DESK_FIELDS = Stream.concat(LimitsEntry.NAMES.stream(), TradingDayJson.FIELDS.stream()).toList();
+
     private final DeskEditor editor;
 
     RiskCalls(DeskEditor editor) {
@@ -20,24 +25,26 @@ final class RiskCalls {
     }
 
     CompletableFuture<HttpAnswer> limits(HttpCall call) {
-        return HttpAnswer.ok(editor.desk().limits(), DeskJson::limits).now();
+        return HttpAnswer.ok(editor.desk().limits(), DeskJson::deskLimits).now();
     }
 
     CompletableFuture<HttpAnswer> setLimits(HttpCall call) {
-        return setLimits(call, "", editor.desk().limits())
-                .thenApply(desk -> HttpAnswer.ok(desk.limits(), DeskJson::limits));
+        JsonFields body = call.body(DESK_FIELDS);
+        Limits old = editor.desk().limits();
+        return setLimits(call, "", DeskJson.changedLimits(body, old).with(TradingDayJson.changed(body, old.day())))
+                .thenApply(desk -> HttpAnswer.ok(desk.limits(), DeskJson::deskLimits));
     }
 
     CompletableFuture<HttpAnswer> setTraderLimits(HttpCall call) {
         Trader trader = TraderCalls.named(call, editor.desk());
-        return setLimits(call, trader.name(), trader.limits()).thenApply(desk -> TraderCalls.answer(call, desk));
+        return setLimits(call, trader.name(), DeskJson.changedLimits(call.body(LimitsEntry.NAMES), trader.limits())).thenApply(desk -> TraderCalls.answer(call, desk));
     }
 
-    private CompletableFuture<Desk> setLimits(HttpCall call, String trader, Limits old) {
+    private CompletableFuture<Desk> setLimits(HttpCall call, String trader, Limits limits) {
         return editor.amend(
                 call,
                 editor.desk(),
-                new DeskChange.SetLimits(trader, DeskJson.changedLimits(call.body(LimitsEntry.NAMES), old)));
+                new DeskChange.SetLimits(trader, limits));
     }
 
     CompletableFuture<HttpAnswer> kills(HttpCall call) {

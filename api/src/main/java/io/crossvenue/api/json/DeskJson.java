@@ -1,5 +1,6 @@
 package io.crossvenue.api.json;
 
+import io.crossvenue.core.desk.LossCount;
 import io.crossvenue.config.ContractEdit;
 import io.crossvenue.config.LimitsEntry;
 import io.crossvenue.core.Refusal;
@@ -94,6 +95,20 @@ public final class DeskJson {
         limits(out, limits, true);
     }
 
+    /** With the start of the day, which only the desk has. */
+    public static void deskLimits(JsonOut out, Limits limits) {
+        limits(out, limits);
+        TradingDayJson.write(out, limits.day());
+    }
+
+    private static void breach(JsonOut out, Trader trader) {
+        LossCount count = trader.loss();
+        if (count != null && count.breachedAtMicros() != 0) {
+            out.object("lossBreach", count, (fields, breach) -> fields.time("at", breach.breachedAtMicros())
+                    .money("loss", breach.breachMicros()));
+        }
+    }
+
     /** @param spellNone false to show none as 0, for traders' programs, which compare their orders with each figure */
     private static void limits(JsonOut out, Limits limits, boolean spellNone) {
         limit(out, "orderSize", limits.orderContracts(), out::number, spellNone);
@@ -104,6 +119,7 @@ public final class DeskJson {
         limit(out, "children", limits.children(), out::number, spellNone);
         limit(out, "enterWithinMs", limits.enterWithinMillis(), out::number, spellNone);
         limit(out, "deskPosition", limits.deskPositionContracts(), out::number, spellNone);
+        limit(out, "dailyLoss", limits.dailyLossMicros(), out::money, spellNone);
     }
 
     private static void limit(JsonOut out, String name, long value, ObjLongConsumer<String> write, boolean spellNone) {
@@ -209,6 +225,7 @@ public final class DeskJson {
                         trader.keyHashes().stream().map(DeskJson::keyId).toList())
                 .price("payForSpeed", trader.payForSpeed())
                 .object("limits", trader.limits(), DeskJson::limits);
+        breach(out, trader);
     }
 
     public static JsonOut.Shape<Trader> me(Desk desk) {
@@ -217,6 +234,7 @@ public final class DeskJson {
                     .word("role", me.role())
                     .price("payForSpeed", me.payForSpeed())
                     .object("limits", desk.limitsOf(me.name()), (fields, inForce) -> limits(fields, inForce, false));
+            breach(out, me);
             kills(
                     out,
                     desk.kills().stream()

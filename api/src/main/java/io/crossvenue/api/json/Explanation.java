@@ -187,6 +187,7 @@ public final class Explanation {
             case ROUTER_ERROR -> "the router failed on it";
             case NOTHING_TO_CLOSE -> "nothing was left to close";
             case DISTANCE_LIMIT -> "its limit was too far from the market when its stop triggered";
+            case LOSS_LIMIT -> "its trader broke the limit on daily loss";
             case LEASE -> "its lease lapsed";
             case KILL_SWITCH -> "a kill switch was turned on";
             case EXPIRY -> "its time ran out";

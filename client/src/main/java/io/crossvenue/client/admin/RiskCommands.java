@@ -1,5 +1,6 @@
 package io.crossvenue.client.admin;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.crossvenue.client.ApiClient;
 import io.crossvenue.config.LimitsEntry;
@@ -19,7 +20,7 @@ final class RiskCommands {
     @Command(name = "kill", description = "Turn a kill switch on: block new children, and cancel working ones.")
     static final class KillOn extends Switch {}
 
-    @Command(name = "unkill", description = "Turn a kill switch off, or lift a venue's quarantine.")
+    @Command(name = "unkill", description = "Turn a kill switch off, or lift a venue's quarantine or a trader's breach of the loss limit.")
     static final class KillOff extends Switch {}
 
     abstract static class Switch extends OperatorCommand {
@@ -85,25 +86,44 @@ final class RiskCommands {
         @Nullable
         String deskPosition;
 
+        @Option(names = "--daily-loss", paramLabel = "DOLLARS", description = "Realized and unrealized loss since the day began. Past it, a trader may only close.")
+        @Nullable
+        String dailyLoss;
+
+        @Option(names = "--day-starts", paramLabel = "HH:MM", description = "When the desk's day begins. At first, 00:00.")
+        @Nullable
+        String dayStarts;
+
+        @Option(names = "--zone", description = "The time zone of --day-starts, such as America/New_York. At first, UTC.")
+        @Nullable
+        String zone;
+
         @Option(names = "--enter-within-ms", description = "Require an enterBy on every order, at most this far ahead.")
         @Nullable
         String enterWithinMs;
 
         @Override
         protected void run(ApiClient api) throws IOException, InterruptedException {
-            JsonNode change = body().put("orderSize", orderSize)
+            Refusal.require(
+                    trader == null || (dayStarts == null && zone == null),
+                    "the day is the whole desk's, so give --day-starts and --zone without --trader");
+            ObjectNode change = body().put("orderSize", orderSize)
                     .put("orderValue", orderValue)
                     .put("distance", distance)
                     .put("position", position)
                     .put("deskPosition", deskPosition)
                     .put("messagesPerSec", messagesPerSec)
                     .put("children", children)
+                    .put("dailyLoss", dailyLoss)
                     .put("enterWithinMs", enterWithinMs);
+            if (trader == null) {
+                change.put("dayStarts", dayStarts).put("zone", zone);
+            }
             boolean changing = change.valueStream().anyMatch(value -> !value.isNull());
             if (trader == null) {
                 show(
                         changing ? api.call("PATCH", admin("limits"), change) : api.get(admin("limits")),
-                        (out, limits) -> out.table(List.of(limits), String.join(" ", LimitsEntry.NAMES)));
+                        (out, limits) -> out.table(List.of(limits), String.join(" ", LimitsEntry.NAMES) + " dayStarts zone"));
             } else {
                 Refusal.require(changing, "give a limit to change; 'admin traders' shows each trader's");
                 show(api.call("PATCH", admin("traders", trader, "limits"), change), TraderCommands::print);

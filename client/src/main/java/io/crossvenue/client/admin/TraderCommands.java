@@ -20,7 +20,7 @@ import picocli.CommandLine.Parameters;
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class TraderCommands {
     private static final String COLUMNS =
-            "name role keyIds limits/" + String.join(" limits/", LimitsEntry.NAMES) + " payForSpeed";
+            "name role keyIds limits/" + String.join(" limits/", LimitsEntry.NAMES).replace(" limits/dailyLoss", " payForSpeed limits/dailyLoss") + " BREACHED=lossBreach/at";
 
     private TraderCommands() {}
 

@@ -340,6 +340,24 @@ public final class Desk {
         return roster.named(name);
     }
 
+    /** It is quick, and may be false of an equal copy. */
+    public boolean hasSameTradersAs(Desk other) {
+        return roster.equals(other.roster);
+    }
+
+    /** The traders whose breach of the limit on daily loss the earlier desk does not have. */
+    public List<Trader> breachedSince(Desk earlier) {
+        return hasSameTradersAs(earlier)
+                ? List.of()
+                : traders().stream()
+                        .filter(trader -> trader.breachedAtMicros() != 0)
+                        .filter(trader -> {
+                            Trader before = earlier.trader(trader.name());
+                            return before == null || before.breachedAtMicros() != trader.breachedAtMicros();
+                        })
+                        .toList();
+    }
+
     public @Nullable Trader traderWithKeyHash(String keyHash) {
         return roster.holderOf(keyHash);
     }
@@ -432,6 +450,9 @@ public final class Desk {
             changeVenue(withdraw.venue(), venue -> venue.withoutFee(withdraw.fromMicros(), atMicros));
         } else if (change instanceof DeskChange.SetKill set) {
             setKill(set.kill(), set.on());
+            if (!set.on() && set.kill().scope() == Kill.Scope.TRADER) {
+                roster = roster.liftingBreachOf(set.kill().name(), atMicros);
+            }
         } else if (change instanceof DeskChange.OpenShard open) {
             if (addedShards.stream()
                     .allMatch(added -> added.shard() < open.shard().shard())) {

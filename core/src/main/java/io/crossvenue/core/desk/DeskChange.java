@@ -138,6 +138,19 @@ public sealed interface DeskChange {
     /** Sets a trader's limits, or the desk's if the name is empty. */
     record SetLimits(String trader, Limits limits) implements DeskChange {}
 
+    /** Where traders' daily losses count from, and the breaches of their limits. Only routers write it. */
+    record CountLosses(List<LossCount.Step> rows) implements DeskChange, OfRows<LossCount.Step> {
+        @Override
+        public DeskChange with(List<LossCount.Step> others) {
+            return new CountLosses(others);
+        }
+
+        @Override
+        public String what() {
+            return "counts of daily loss";
+        }
+    }
+
     /** Like {@link AnnounceFee}, but drops every other announced schedule. Only logs of the first release hold it. */
     record SetFee(String venue, FeeSchedule fee, long fromMicros) implements DeskChange {}
 
@@ -154,7 +167,7 @@ public sealed interface DeskChange {
     /** Drops the schedule announced for this time, which must not have come. */
     record WithdrawFee(String venue, long fromMicros) implements DeskChange {}
 
-    /** Turning a venue's switch off also lifts its quarantine. */
+    /** Turning a venue's switch off also lifts its quarantine, and turning a trader's off lifts its breach of the loss limit. */
     record SetKill(Kill kill, boolean on) implements DeskChange {}
 
     /** Goes {@link Together} with what is left of a {@link DeskStop}, which cannot be refused any more. */

@@ -1,5 +1,7 @@
 package io.crossvenue.core.desk;
 
+import java.util.Objects;
+import java.util.ArrayList;
 import io.crossvenue.core.Refusal;
 import java.util.Collection;
 import java.util.Collections;
@@ -77,6 +79,8 @@ final class Roster {
             return revoking(put.keyHashes().stream());
         } else if (change instanceof DeskChange.SetLimits set && !set.trader().isEmpty()) {
             return with(List.of(Desk.known("trader", this::named, set.trader()).with(set.limits())));
+        } else if (change instanceof DeskChange.CountLosses counts) {
+            return counting(counts.rows());
         }
         return this;
     }
@@ -92,9 +96,35 @@ final class Roster {
         return history.mayOmitARevokedKey() ? named.revoking(Stream.of(REVOCATION_FORGOTTEN)) : named;
     }
 
+    /** If the trader has broken its limit on daily loss, that counts afresh from this time. */
+    Roster liftingBreachOf(String name, long atMicros) {
+        Trader trader = named(name);
+        return trader == null || trader.breachedAtMicros() == 0
+                ? this
+                : with(List.of(trader.withLoss(LossCount.from(atMicros))));
+    }
+
+    /** Several routers count, so the second to find the same thing is refused. */
+    private Roster counting(List<LossCount.Step> steps) {
+        List<Trader> counted = new ArrayList<>();
+        for (LossCount.Step step : steps) {
+            Trader trader = named(step.trader());
+            if (trader != null && Objects.equals(trader.loss(), step.before())) {
+                counted.add(trader.withLoss(step.after()));
+            }
+        }
+        if (counted.isEmpty()) {
+            throw new Refusal(Refusal.Kind.CONFLICT, "the losses have been counted since");
+        }
+        return with(counted);
+    }
+
+    /** No edit of a trader changes its count of loss. */
     private Trader keepingKeys(Trader trader) {
         Trader old = named(trader.name());
-        return old == null || !trader.keyHashes().isEmpty() ? trader : trader.withKeyHashes(old.keyHashes());
+        return old == null
+                ? trader
+                : (trader.keyHashes().isEmpty() ? trader.withKeyHashes(old.keyHashes()) : trader).withLoss(old.loss());
     }
 
     private Roster withKeys(String name, UnaryOperator<Stream<String>> change) {

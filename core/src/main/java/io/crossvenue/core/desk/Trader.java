@@ -1,5 +1,7 @@
 package io.crossvenue.core.desk;
 
+import java.util.Objects;
+import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.order.OrderOptions;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +48,22 @@ public record Trader(
     /** Whether this trader may read every order and the whole desk. */
     public boolean seesAll() {
         return role == Role.OPERATOR || role == Role.AUDITOR;
+    }
+
+    /** When it broke its limit on daily loss; 0 unless that breach is in force. */
+    public long breachedAtMicros() {
+        return loss == null ? 0 : loss.breachedAtMicros();
+    }
+
+    Trader withLoss(@Nullable LossCount count) {
+        return new Trader(name, role, keyHashes, limits, payForSpeed, count);
+    }
+
+    /** For an alert or a refusal, while a breach is in force. */
+    public String describeBreach() {
+        return name + " has lost " + Dollars.moneyText(Objects.requireNonNull(loss).breachMicros())
+                + " in a day, and is past its limit on daily loss. It may only close, with reduceOnly, until an operator runs 'admin unkill trader "
+                + name + "'";
     }
 
     public Trader with(Role other) {

@@ -1,5 +1,6 @@
 package io.crossvenue.core.ledger;
 
+import io.crossvenue.core.desk.Trader;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.DeskChanges;
@@ -93,6 +94,12 @@ final class DeskRevisions {
         }
         Revision newest = news.get(news.size() - 1);
         ledger.sweeper().revised(before, next, news, newest.by(), atMicros);
+        for (Trader breached : next.breachedSince(before)) {
+            ledger.sweeper().breached(breached.name());
+            if (ledger.ids().shard() == 0) {
+                ledger.alert(new Note(atMicros, "loss limit", breached.describeBreach()));
+            }
+        }
         for (Order order : Relisting.displaced(ledger.orders(), before, next, newest)) {
             ledger.stop(order, Stop.RELISTED, newest.by(), atMicros);
         }

@@ -44,8 +44,14 @@ final class KillSweeper {
         String trader = cancel.orders().trader();
         if (ledger.orders().indexesOf(trader).openAbove(0, leaseOf(cancel)) != SortedLongs.NONE) {
             kills = kills.plus(
-                    new KillSweeps.Sweep(new Kill(Kill.Scope.TRADER, trader), "", 0, ledger.lastNumber(), cancel));
+                    new KillSweeps.Sweep(new Kill(Kill.Scope.TRADER, trader), "", 0, ledger.lastNumber(), cancel, false));
         }
+    }
+
+    /** The trader has broken its limit on daily loss. */
+    void breached(String trader) {
+        kills = kills.plus(
+                new KillSweeps.Sweep(new Kill(Kill.Scope.TRADER, trader), "", 0, ledger.lastNumber(), null, true));
     }
 
     /** In older logs, a lapse looked through all its trader's orders. */

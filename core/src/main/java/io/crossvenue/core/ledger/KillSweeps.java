@@ -25,27 +25,30 @@ public record KillSweeps(boolean sliced, List<Sweep> sweeps, boolean lossesSlice
      * The switch's orders with numbers above {@code after}, and up to {@code through}, are still to be stopped.
      *
      * @param cancel null for a switch. Otherwise {@code kill} only names the trader, and this says which of its orders go.
+     * @param lossLimit it is for a breach of that limit, and leaves the trader's closes
      */
     public record Sweep(
             Kill kill,
             String by,
             long after,
             long through,
-            @Nullable MassCancel cancel) {
+            @Nullable MassCancel cancel, boolean lossLimit) {
         boolean covers(Order order) {
-            return cancel == null ? kill.covers(order.key()) : cancel.covers(order);
+            return cancel == null
+ ? kill.covers(order.key()) && !(lossLimit && order.terms().options().reduceOnly())
+ : cancel.covers(order);
         }
 
         Stop reason() {
-            return cancel == null ? Stop.KILL_SWITCH : cancel.reason();
+            return cancel != null ? cancel.reason() : lossLimit ? Stop.LOSS_LIMIT : Stop.KILL_SWITCH;
         }
 
         private boolean sameJobAs(Sweep other) {
-            return kill.equals(other.kill) && Objects.equals(cancel, other.cancel);
+            return kill.equals(other.kill) && Objects.equals(cancel, other.cancel) && lossLimit == other.lossLimit;
         }
 
         private Sweep over(long newAfter, long newThrough) {
-            return new Sweep(kill, by, newAfter, newThrough, cancel);
+            return new Sweep(kill, by, newAfter, newThrough, cancel, lossLimit);
         }
     }
 
@@ -93,7 +96,7 @@ public record KillSweeps(boolean sliced, List<Sweep> sweeps, boolean lossesSlice
 
     /** A switch that is thrown again starts again, as its new sweep covers all that the old one did. */
     KillSweeps plus(Kill kill, String by, long through) {
-        return plus(new Sweep(kill, by, 0, through, null));
+        return plus(new Sweep(kill, by, 0, through, null, false));
     }
 
     KillSweeps plus(Sweep added) {

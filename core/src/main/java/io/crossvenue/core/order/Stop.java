@@ -43,7 +43,9 @@ public enum Stop {
     /** A bug in the router kept it from going on. */
     ROUTER_ERROR(Status.CANCELLED),
     /** When its stop triggered, its limit reached further past the market than its trader's limit on distance allows. */
-    DISTANCE_LIMIT(Status.CANCELLED);
+    DISTANCE_LIMIT(Status.CANCELLED),
+    /** Its trader has broken the limit on daily loss. */
+    LOSS_LIMIT(Status.CANCELLED);
 
     private final Status unlessFilled;
 
@@ -60,6 +62,7 @@ public enum Stop {
         return stop == TRADER
                 || stop == OPERATOR
                 || stop == KILL_SWITCH
+                || stop == LOSS_LIMIT
                 || stop == LEASE
                 || stop == EXPIRY
                 || stop == CONTRACT_CLOSED

@@ -47,6 +47,7 @@ final class Causes {
             case NOTHING_TO_CLOSE -> "nothing is left to close";
             case ROUTER_ERROR -> "the router failed on this order";
             case DISTANCE_LIMIT -> "its limit was too far from the market when its stop triggered";
+            case LOSS_LIMIT -> "its trader broke the limit on daily loss";
             case LEASE -> "its lease has lapsed";
             case KILL_SWITCH -> "kill switch";
             case EXPIRY -> "reached its ExpireTime";

@@ -1,5 +1,6 @@
 package io.crossvenue.router.shard.reads;
 
+import io.crossvenue.core.ledger.LastMarket;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.history.History;
 import io.crossvenue.core.ledger.Ledger;
@@ -56,6 +57,11 @@ public final class CommittedLedger {
 
     PositionState.Marks positionMarks() {
         return ledger.get().positions().marks();
+    }
+
+    @Nullable
+    LastMarket lastMarket(String contract) {
+        return ledger.get().lastMarket(contract);
     }
 
     History history() {

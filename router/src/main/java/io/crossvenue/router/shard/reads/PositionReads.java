@@ -53,6 +53,7 @@ public final class PositionReads {
         reads.on(Call.ShowPositions.class, this::show);
         reads.on(Call.SumPositions.class, this::sum);
         reads.on(Call.ShowStakes.class, this::stakes);
+        reads.on(Call.ShowProfits.class, new ProfitReads(loop, worker, committed, marks)::show);
     }
 
     private void show(Caller caller, Call.ShowPositions call) {

@@ -1,0 +1,168 @@
+package io.crossvenue.lab.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossvenue.core.RefusalCode;
+import io.crossvenue.core.desk.Adjustment;
+import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.Kill;
+import io.crossvenue.core.desk.Limits;
+import io.crossvenue.core.desk.Trader;
+import io.crossvenue.core.desk.TradingDay;
+import io.crossvenue.core.money.Sizes;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderIds;
+import io.crossvenue.core.order.OrderOptions;
+import io.crossvenue.core.order.Outcome;
+import io.crossvenue.core.order.Side;
+import io.crossvenue.core.order.Status;
+import io.crossvenue.core.order.Stop;
+import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.order.TimeInForce;
+import io.crossvenue.router.front.Front;
+import io.crossvenue.venue.config.OtherOrders;
+import java.math.BigDecimal;
+import java.util.List;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** Ann may lose $500 a day. */
+@Tag("slow")
+class LossLimitTest {
+    private static final Limits LIMIT = new Limits(0, 0, 0, 0, 0, 0, 0, 0, 500_000_000, TradingDay.MIDNIGHT_UTC);
+
+    private Routers routers = Routers.trading(1);
+    private int adjustments;
+
+    @Test
+    void aFallOfTheMarketLeavesOnlyClosesUntilAnOperatorLiftsTheBreach() {
+        limitAnn();
+        quote("0.49", "0.51");
+        routers.trade("held", 10_000);
+        routers.rest("opening");
+        Terms close = new Terms(
+                Side.SELL, Outcome.YES, 100_00, 9_000, TimeInForce.GTC, 0, OrderOptions.NONE.withReduceOnly(true));
+        routers.ask(front -> front.submit(Routers.key("closing"), close));
+        quote("0.45", "0.47");
+        assertThat(isBreached()).as("at a loss of just 500").isFalse();
+
+        quote("0.44", "0.46");
+
+        assertThat(ann().loss().breachMicros()).isEqualTo(600_000_000);
+        assertThat(routers.order("opening").stop()).isEqualTo(Stop.LOSS_LIMIT);
+        assertThat(routers.liveAtVenue()).isEqualTo(1);
+        assertThat(routers.ask(front -> front.health(0)).alerts())
+                .anyMatch(alert -> alert.text().contains("ann has lost 600"));
+        Order second = routers.ask(front -> front.submit(Routers.key("closing too"), close))
+                .order();
+        assertThat(second.status()).isEqualTo(Status.WORKING);
+
+        quote("0.54", "0.56");
+        change(new DeskChange.PutTraders(List.of(Routers.ANN.with(LIMIT))));
+        startADayInAMinute();
+        routers.runFor(61_000);
+        routers.leader().host.kill();
+        routers.awaitReady();
+        assertThat(routers.refused(routers.send(front -> front.submit(Routers.key("new"), Routers.buy(1))))
+                        .code())
+                .isEqualTo(RefusalCode.LOSS_LIMIT);
+
+        change(new DeskChange.SetKill(new Kill(Kill.Scope.TRADER, "ann"), false));
+        routers.runFor(20);
+        quote("0.50", "0.52");
+        assertThat(isBreached()).isFalse();
+        quote("0.48", "0.50");
+        assertThat(isBreached()).as("with a loss of 600 since then").isTrue();
+    }
+
+    @Test
+    void eachDayCountsAfresh() {
+        limitAnn();
+        lose("C0", 400);
+        startADayInAMinute();
+        routers.runFor(62_000);
+
+        lose("C0", 400);
+        assertThat(isBreached()).isFalse();
+        lose("C0", 101);
+        assertThat(isBreached()).isTrue();
+    }
+
+    @Test
+    void aLimitCountsWhatWasLostEarlierInTheClustersFirstDay() {
+        lose("C0", 600);
+
+        limitAnn();
+
+        assertThat(isBreached()).isTrue();
+    }
+
+    @Test
+    void aLossStandsWhenItsMarketHasNoMark() {
+        limitAnn();
+        quote("0.49", "0.51");
+        routers.trade("held", 10_000);
+        quote("0.46", "0.48");
+
+        routers.offerAt("0.99");
+        lose("C0", 101);
+
+        assertThat(ann().loss().breachMicros()).isEqualTo(501_000_000);
+    }
+
+    @Test
+    void aLossOnAShardThatIsAwayStillCounts() {
+        routers = Routers.spread(1, 2, 5);
+        List<String> contracts = List.of("C0", Routers.onAnotherShard(2));
+        int onShard0 = OrderIds.shardOfContract("C0", 2) == 0 ? 0 : 1;
+        limitAnn();
+        lose(contracts.get(1 - onShard0), 300);
+        routers.majorityOnlyOf(1).forEach(node -> node.host.kill());
+        routers.runFor(3_000);
+        assertThat(isBreached()).isFalse();
+
+        lose(contracts.get(onShard0), 300);
+
+        assertThat(isBreached()).isTrue();
+    }
+
+    private void limitAnn() {
+        change(new DeskChange.SetLimits("ann", LIMIT));
+        routers.runFor(100);
+    }
+
+    private void startADayInAMinute() {
+        int minute = (int) ((routers.world.wallMicros() / 60_000_000 + 1) % (24 * 60));
+        change(new DeskChange.SetLimits("", Limits.DEFAULT.with(new TradingDay(minute, "UTC"))));
+    }
+
+    /** Books a round trip that loses ten cents on each contract. */
+    private void lose(String contract, long dollars) {
+        long size = Sizes.of(10 * dollars);
+        List<Adjustment> trades = List.of(
+                new Adjustment("in" + ++adjustments, "ann", contract, "alder", size, 5_000, 0, "", "ops", 0),
+                new Adjustment("out" + adjustments, "ann", contract, "alder", -size, 4_000, 0, "", "ops", 0));
+        var unused = routers.send(front -> front.change("ops", new DeskChange.Adjust(trades)));
+        routers.runFor(2_000);
+    }
+
+    private void quote(String bid, String ask) {
+        OtherOrders book = new OtherOrders(
+                List.of(new OtherOrders.Order(new BigDecimal(bid), 1_000_000)),
+                List.of(new OtherOrders.Order(new BigDecimal(ask), 1_000_000)));
+        routers.venue.loop().execute(() -> routers.venue.setBook("C0", book));
+        routers.runFor(1_500);
+    }
+
+    private void change(DeskChange change) {
+        routers.ask(front -> front.change("ops", change));
+    }
+
+    private boolean isBreached() {
+        return ann().breachedAtMicros() != 0;
+    }
+
+    private Trader ann() {
+        return routers.ask(Front::confirmDesk).trader("ann");
+    }
+}

@@ -1,0 +1,53 @@
+package io.crossvenue.router.loss;
+
+import io.crossvenue.core.desk.LossCount;
+import io.crossvenue.core.desk.TradingDay;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalTime;
+import java.time.ZoneId;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Says what a trader's count of loss should be at one moment. */
+record LossRule(long nowMicros, long dayMicros) {
+    /** A trader's last known profit on a shard whose log began at that time. */
+    record Profit(long micros, long shardBeganMicros) {}
+
+    static LossRule at(long nowMicros, TradingDay day) {
+        Instant now = Instant.EPOCH.plus(nowMicros, ChronoUnit.MICROS);
+        ZoneId zone = ZoneId.of(day.zone());
+        LocalTime starts = LocalTime.MIDNIGHT.plusMinutes(day.startMinute());
+        LocalDate date = LocalDate.ofInstant(now, zone);
+        Instant start = date.atTime(starts).atZone(zone).toInstant();
+        if (start.isAfter(now)) {
+            start = date.minusDays(1).atTime(starts).atZone(zone).toInstant();
+        }
+        return new LossRule(nowMicros, start.getEpochSecond() * 1_000_000);
+    }
+
+    /** @param profits by shard, with null for one that has never answered, which counts as neither a gain nor a loss */
+    LossCount next(@Nullable LossCount old, long limitMicros, List<@Nullable Profit> profits) {
+        if (old != null && old.breachedAtMicros() != 0) {
+            return old;
+        }
+        LossCount count = old == null || old.sinceMicros() < dayMicros ? LossCount.from(dayMicros) : old;
+        List<Long> starts = new ArrayList<>();
+        long loss = 0;
+        for (int shard = 0; shard < Math.max(profits.size(), count.profitMicros().size()); shard++) {
+            Profit profit = shard < profits.size() ? profits.get(shard) : null;
+            long start = count.profitOn(shard);
+            if (profit != null) {
+                if (start == LossCount.UNREAD) {
+                    start = profit.shardBeganMicros >= count.sinceMicros() ? 0 : profit.micros;
+                }
+                loss += start - profit.micros;
+            }
+            starts.add(start);
+        }
+        boolean breached = loss > limitMicros;
+        return new LossCount(count.sinceMicros(), starts, breached ? nowMicros : 0, breached ? loss : 0);
+    }
+}
