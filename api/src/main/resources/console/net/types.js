@@ -67,7 +67,7 @@
  * @property {(Level & {fee: string})[]} children
  *
  * @typedef {Split & Comparison & {reason?: string, restsAt?: string}} Quote
- * @typedef {Comparison & {order: Order, seen: Level[], history: Step[]}} Explanation
+ * @typedef {Comparison & {order: Order, seen: Level[], history: Step[], arrivalPrice?: string, arrivalCost?: string}} Explanation
  * @typedef {{at: string, event: string, childId?: string, text: string}} Step
  *
  * @typedef {{scope: string, name?: string}} Kill

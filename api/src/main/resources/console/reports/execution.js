@@ -37,6 +37,7 @@ const FIGURES = [
   ["Filled", "filled", count],
   ["Fees", "fees", money],
   ["Slippage", "slippage", money],
+  ["Cost of slices", "slicedCost", money],
   ["Saved by routing", "saving", money],
   ["Children", "children", count],
   ["Rejects", "rejects", count],

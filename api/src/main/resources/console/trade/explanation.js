@@ -66,7 +66,7 @@ export function explain(explanation) {
   ];
   return [
     summary(order),
-    tag("p", order.traded.size > 0 && savingSentence(explanation, "Saved", "Cost"), " ", standing(order)),
+    tag("p", order.traded.size > 0 && costSentence(explanation), " ", standing(order)),
     corrections(order),
     timeline(order),
     tag("h3", "Each venue's best free price on arrival"),
@@ -75,4 +75,12 @@ export function explain(explanation) {
     tag("h3", history.length > EVENTS_SHOWN ? `The last ${EVENTS_SHOWN} of ${count(history.length)} events` : "Events"),
     table(events, history.slice(-EVENTS_SHOWN)),
   ];
+}
+
+/** @param {import("../net/types.js").Explanation} explanation */
+function costSentence(explanation) {
+  const { arrivalPrice, arrivalCost, order } = explanation;
+  if (!arrivalPrice || !arrivalCost) return savingSentence(explanation, "Saved", "Cost");
+  const met = order.stopPrice ? "that triggered it" : "on arrival";
+  return `Against the price of ${price(arrivalPrice)} ${met}, it ${arrivalCost.startsWith("-") ? "gained" : "lost"} ${money(arrivalCost.replace("-", ""))}.`;
 }

@@ -75,8 +75,8 @@ public record LimitsEntry(
                         (int) limit.whole("children", children, old.children(), Limits.CHILDREN_MAX),
                         (int) limit.whole("enterWithinMs", enterWithinMs, old.enterWithinMillis(), Integer.MAX_VALUE),
                         limit.whole("deskPosition", deskPosition, old.deskPositionContracts(), Long.MAX_VALUE),
- limit.read("dailyLoss", dailyLoss, old.dailyLossMicros(), Dollars::micros),
- old.day())
+                        limit.read("dailyLoss", dailyLoss, old.dailyLossMicros(), Dollars::micros),
+                        old.day())
                 .checked();
     }
 

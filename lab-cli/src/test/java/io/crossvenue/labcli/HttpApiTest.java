@@ -49,6 +49,7 @@ class HttpApiTest {
                 "listOpenOrders",
                 "exportDeskFills",
                 "reportExecution",
+                "reportOwnExecution",
                 "getHealth",
                 "listChanges",
                 "listDeskCopies",

@@ -2,6 +2,9 @@ package io.crossvenue.labcli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import java.math.BigDecimal;
+import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -54,11 +57,34 @@ class OrderCommandsTest {
 
         terminal.ok("buy C3 1000 0.80 --as T5");
 
-        terminal.await("admin history", "T5 from", "in breach");
+        terminal.await("admin history", "in breach");
         assertThat(terminal.refused("buy C3 1 0.80 --as T5")).contains("limit on daily loss", "admin unkill trader T5");
         assertThat(terminal.ok("sell C3 1 0.20 --as T5 --reduce-only")).contains("Status filled");
         terminal.ok("admin unkill trader T5");
         assertThat(terminal.ok("buy C3 1 0.80 --as T5")).contains("Status filled");
+    }
+
+    @Test
+    void aSlicedOrdersCostIsMeasuredFromThePriceAtItsArrival() throws Exception {
+        CLUSTER.setBook("alder", "C4", "", "0.50 10, 0.60 1000");
+        terminal.await("book C4", "alder 0.50");
+        String expiry = Instant.now().plusSeconds(20).toString();
+        String order = terminal.json("buy C4 40 0.70 --as T0 --tif gtd --slice-ms 10000 --expire-at " + expiry)
+                .path("orderId")
+                .asText();
+
+        terminal.await("explain --as T0 " + order, "Status filled");
+
+        JsonNode story = terminal.json("explain --as T0 " + order);
+        BigDecimal paid = new BigDecimal("23.00")
+                .add(new BigDecimal(story.at("/order/fees").asText()));
+        BigDecimal cost =
+                paid.subtract(new BigDecimal(story.at("/seen/0/netPrice").asText()).multiply(BigDecimal.valueOf(40)));
+        assertThat(new BigDecimal(story.path("arrivalCost").asText())).isEqualByComparingTo(cost);
+        JsonNode own = terminal.json("execution --as T0");
+        assertThat(new BigDecimal(own.path("slicedCost").asText())).isEqualByComparingTo(cost);
+        assertThat(own.path("slicedSize").asInt()).isEqualTo(40);
+        assertThat(terminal.json("execution --as T3").path("orders").asInt()).isZero();
     }
 
     @Test

@@ -41,6 +41,7 @@ public final class Capacity {
     private final Pool bookStreams = new Pool("book streams", 10_000, 64);
     private final Pool searches = new Pool("searches of orders", 64, 8);
     private final Pool reports = new Pool("execution reports", 4, 2);
+    private final Pool ownReports = new Pool("traders' execution reports", 2, 1);
     private final ByteBudget unreadRequests;
     private final ByteBudget unreadAnswers;
     private final ByteBudget unreadOrders = StreamBacklog.newBudget();
@@ -145,6 +146,11 @@ public final class Capacity {
 
     Pool reports() {
         return reports;
+    }
+
+    /** Apart from operators' reports, so that traders cannot keep those out. */
+    Pool ownReports() {
+        return ownReports;
     }
 
     Pool exports() {

@@ -29,13 +29,26 @@ final class ExecutionReportCall {
     private final int limit;
     private boolean failed;
 
-    ExecutionReportCall(Front front, HttpCall call) {
-        this.front = front;
-        this.call = call;
+    static CompletableFuture<HttpAnswer> ofDesk(Front front, HttpCall call) {
         Query query = call.query("from", "to", "by", "cursor", "limit");
         ExecutionQuery.By by = query.text("by").isEmpty()
                 ? ExecutionQuery.By.VENUE
                 : Words.choice("by", query.text("by"), ExecutionQuery.By.class);
+        ExecutionReportCall report = new ExecutionReportCall(front, call, query, by);
+        return report.answer(report::write);
+    }
+
+    /** The caller's own row. The archives keep sums by one thing at a time, so it cannot be broken down. */
+    static CompletableFuture<HttpAnswer> ofTrader(Front front, HttpCall call) {
+        String trader = call.trader().name();
+        return new ExecutionReportCall(front, call, call.query("from", "to"), ExecutionQuery.By.TRADER)
+                .answer((out, report) -> figures(
+                        out.text("trader", trader), report.rows().getOrDefault(trader, new ExecutionFigures())));
+    }
+
+    private ExecutionReportCall(Front front, HttpCall call, Query query, ExecutionQuery.By by) {
+        this.front = front;
+        this.call = call;
         asked = new ExecutionQuery(by, query.time("from", 0), query.time("to", Long.MAX_VALUE));
         Refusal.require(asked.fromMicros() < asked.toMicros(), "from must be before to");
         tally = new ExecutionTally(asked);
@@ -43,10 +56,11 @@ final class ExecutionReportCall {
         limit = query.limit(PAGE);
     }
 
-    CompletableFuture<HttpAnswer> answer(int shards) {
-        return CompletableFuture.allOf(
-                        IntStream.range(0, shards).mapToObj(this::addUp).toArray(CompletableFuture<?>[]::new))
-                .thenCompose(all -> call.offLoop(() -> HttpAnswer.ok(tally, this::write)));
+    private CompletableFuture<HttpAnswer> answer(JsonOut.Shape<ExecutionTally> shape) {
+        return CompletableFuture.allOf(IntStream.range(0, front.shards().count())
+                        .mapToObj(this::addUp)
+                        .toArray(CompletableFuture<?>[]::new))
+                .thenCompose(all -> call.offLoop(() -> HttpAnswer.ok(tally, shape)));
     }
 
     private CompletableFuture<Boolean> addUp(int shard) {
@@ -107,7 +121,9 @@ final class ExecutionReportCall {
                 .number("children", row.sum(Measure.CHILDREN))
                 .number("rejects", row.sum(Measure.REJECTS))
                 .number("misses", row.sum(Measure.MISSES))
-                .number("lost", row.sum(Measure.LOST));
+                .number("lost", row.sum(Measure.LOST))
+                .size("slicedSize", row.sum(Measure.SLICED))
+                .money("slicedCost", row.sum(Measure.SLICED_COST_MICROS));
         for (int percentile : List.of(50, 99)) {
             row.answerMicros(percentile).ifPresent(micros -> out.millis("answerP" + percentile + "Ms", micros));
             row.doneMicros(percentile).ifPresent(micros -> out.millis("doneP" + percentile + "Ms", micros));

@@ -1,10 +1,8 @@
 package io.crossvenue.api.http;
 
-import io.crossvenue.api.json.TradingDayJson;
-import java.util.stream.Stream;
-import java.util.List;
 import io.crossvenue.api.json.DeskJson;
 import io.crossvenue.api.json.JsonFields;
+import io.crossvenue.api.json.TradingDayJson;
 import io.crossvenue.config.LimitsEntry;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
@@ -12,11 +10,15 @@ import io.crossvenue.core.desk.DeskStop;
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.desk.Trader;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** Limits and kill switches. */
 final class RiskCalls {
-    private static final List<String> DESK_FIELDS = Stream.concat(LimitsEntry.NAMES.stream(), TradingDayJson.FIELDS.stream()).toList();
+    private static final List<String> DESK_FIELDS = Stream.concat(
+                    LimitsEntry.NAMES.stream(), TradingDayJson.FIELDS.stream())
+            .toList();
 
     private final DeskEditor editor;
 
@@ -37,14 +39,12 @@ final class RiskCalls {
 
     CompletableFuture<HttpAnswer> setTraderLimits(HttpCall call) {
         Trader trader = TraderCalls.named(call, editor.desk());
-        return setLimits(call, trader.name(), DeskJson.changedLimits(call.body(LimitsEntry.NAMES), trader.limits())).thenApply(desk -> TraderCalls.answer(call, desk));
+        return setLimits(call, trader.name(), DeskJson.changedLimits(call.body(LimitsEntry.NAMES), trader.limits()))
+                .thenApply(desk -> TraderCalls.answer(call, desk));
     }
 
     private CompletableFuture<Desk> setLimits(HttpCall call, String trader, Limits limits) {
-        return editor.amend(
-                call,
-                editor.desk(),
-                new DeskChange.SetLimits(trader, limits));
+        return editor.amend(call, editor.desk(), new DeskChange.SetLimits(trader, limits));
     }
 
     CompletableFuture<HttpAnswer> kills(HttpCall call) {

@@ -177,8 +177,16 @@ final class Routes {
                         Access.OPERATOR,
                         capacity.reports(),
                         0,
-                        call -> new ExecutionReportCall(apiThread.front(), call)
-                                .answer(apiThread.front().shards().count())));
+                        call -> ExecutionReportCall.ofDesk(apiThread.front(), call)));
+        add(
+                GET,
+                "/v1/execution",
+                new Operation(
+                        "reportOwnExecution",
+                        Access.TRADER,
+                        capacity.ownReports(),
+                        0,
+                        call -> ExecutionReportCall.ofTrader(apiThread.front(), call)));
         operator(POST, "/orders/:orderId/resume", "resumeOrder", bare(orders::resume));
         operator(POST, "/children/:childId/settlement", "settleChild", orders::settleByHand);
     }

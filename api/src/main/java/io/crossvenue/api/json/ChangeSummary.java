@@ -70,8 +70,14 @@ public final class ChangeSummary {
             return "set the limits of " + (set.trader().isEmpty() ? "the desk" : set.trader()) + " to "
                     + plain(set.limits(), set.trader().isEmpty() ? DeskJson::deskLimits : DeskJson::limits);
         } else if (change instanceof DeskChange.CountLosses counts) {
-            return some(counts.what(), counts.rows(), step -> step.trader() + " from " + Words.time(step.after().sinceMicros())
-                    + (step.after().breachedAtMicros() == 0 ? "" : ", in breach with " + Dollars.moneyText(step.after().breachMicros())));
+            return some(
+                    counts.what(),
+                    counts.rows(),
+                    step -> step.trader() + " from " + Words.time(step.after().sinceMicros())
+                            + (step.after().breachedAtMicros() == 0
+                                    ? ""
+                                    : ", in breach with "
+                                            + Dollars.moneyText(step.after().breachMicros())));
         } else if (change instanceof DeskChange.SetFee set) {
             return fee(set.venue(), FeeParts.all(set.fee()), set.fromMicros());
         } else if (change instanceof DeskChange.AnnounceFee set) {

@@ -1,6 +1,5 @@
 package io.crossvenue.api.json;
 
-import io.crossvenue.core.desk.LossCount;
 import io.crossvenue.config.ContractEdit;
 import io.crossvenue.config.LimitsEntry;
 import io.crossvenue.core.Refusal;
@@ -11,6 +10,7 @@ import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.desk.ListingTerms;
+import io.crossvenue.core.desk.LossCount;
 import io.crossvenue.core.desk.Payout;
 import io.crossvenue.core.desk.Resolution;
 import io.crossvenue.core.desk.Shards;
@@ -104,8 +104,11 @@ public final class DeskJson {
     private static void breach(JsonOut out, Trader trader) {
         LossCount count = trader.loss();
         if (count != null && count.breachedAtMicros() != 0) {
-            out.object("lossBreach", count, (fields, breach) -> fields.time("at", breach.breachedAtMicros())
-                    .money("loss", breach.breachMicros()));
+            out.object(
+                    "lossBreach",
+                    count,
+                    (fields, breach) ->
+                            fields.time("at", breach.breachedAtMicros()).money("loss", breach.breachMicros()));
         }
     }
 

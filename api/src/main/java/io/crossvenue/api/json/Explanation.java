@@ -1,5 +1,6 @@
 package io.crossvenue.api.json;
 
+import io.crossvenue.core.execution.ArrivalCost;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Child;
@@ -45,6 +46,10 @@ public final class Explanation {
                 order.arrival(),
                 order.saving(),
                 order.children().stream().mapToLong(Child::paidForSpeedMicros).sum());
+        ArrivalCost cost = order.terms().options().extra().needsRelease() ? ArrivalCost.of(order) : null;
+        if (cost != null) {
+            out.money("arrivalPrice", cost.priceMicros()).money("arrivalCost", cost.totalMicros());
+        }
         out.list(
                 "history",
                 history(order),

@@ -1,5 +1,7 @@
 package io.crossvenue.client.admin;
 
+import static io.crossvenue.client.trade.OwnExecutionCommand.FIGURES;
+
 import io.crossvenue.client.ApiClient;
 import io.crossvenue.client.TimeRange;
 import java.io.IOException;
@@ -11,8 +13,6 @@ import picocli.CommandLine.Option;
 /** Prints the execution report. */
 @Command(name = "execution", description = "Show what routing gained, and how well each venue served the orders.")
 final class ExecutionCommand extends OperatorCommand {
-    private static final String FIGURES =
-            "orders asked filled fees slippage saving children rejects misses lost answerP50Ms answerP99Ms doneP99Ms";
 
     @Option(names = "--by", paramLabel = "venue|trader|contract", description = "Default: ${DEFAULT-VALUE}.")
     String by = "venue";

@@ -1,7 +1,6 @@
 package io.crossvenue.client.admin;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.fasterxml.jackson.databind.JsonNode;
 import io.crossvenue.client.ApiClient;
 import io.crossvenue.config.LimitsEntry;
 import io.crossvenue.core.Refusal;
@@ -20,7 +19,10 @@ final class RiskCommands {
     @Command(name = "kill", description = "Turn a kill switch on: block new children, and cancel working ones.")
     static final class KillOn extends Switch {}
 
-    @Command(name = "unkill", description = "Turn a kill switch off, or lift a venue's quarantine or a trader's breach of the loss limit.")
+    @Command(
+            name = "unkill",
+            description =
+                    "Turn a kill switch off, or lift a venue's quarantine or a trader's breach of the loss limit.")
     static final class KillOff extends Switch {}
 
     abstract static class Switch extends OperatorCommand {
@@ -86,15 +88,23 @@ final class RiskCommands {
         @Nullable
         String deskPosition;
 
-        @Option(names = "--daily-loss", paramLabel = "DOLLARS", description = "Realized and unrealized loss since the day began. Past it, a trader may only close.")
+        @Option(
+                names = "--daily-loss",
+                paramLabel = "DOLLARS",
+                description = "Realized and unrealized loss since the day began. Past it, a trader may only close.")
         @Nullable
         String dailyLoss;
 
-        @Option(names = "--day-starts", paramLabel = "HH:MM", description = "When the desk's day begins. At first, 00:00.")
+        @Option(
+                names = "--day-starts",
+                paramLabel = "HH:MM",
+                description = "When the desk's day begins. At first, 00:00.")
         @Nullable
         String dayStarts;
 
-        @Option(names = "--zone", description = "The time zone of --day-starts, such as America/New_York. At first, UTC.")
+        @Option(
+                names = "--zone",
+                description = "The time zone of --day-starts, such as America/New_York. At first, UTC.")
         @Nullable
         String zone;
 
@@ -123,7 +133,8 @@ final class RiskCommands {
             if (trader == null) {
                 show(
                         changing ? api.call("PATCH", admin("limits"), change) : api.get(admin("limits")),
-                        (out, limits) -> out.table(List.of(limits), String.join(" ", LimitsEntry.NAMES) + " dayStarts zone"));
+                        (out, limits) ->
+                                out.table(List.of(limits), String.join(" ", LimitsEntry.NAMES) + " dayStarts zone"));
             } else {
                 Refusal.require(changing, "give a limit to change; 'admin traders' shows each trader's");
                 show(api.call("PATCH", admin("traders", trader, "limits"), change), TraderCommands::print);

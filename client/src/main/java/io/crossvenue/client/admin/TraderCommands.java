@@ -19,8 +19,9 @@ import picocli.CommandLine.Parameters;
 /** Traders and their keys. */
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class TraderCommands {
-    private static final String COLUMNS =
-            "name role keyIds limits/" + String.join(" limits/", LimitsEntry.NAMES).replace(" limits/dailyLoss", " payForSpeed limits/dailyLoss") + " BREACHED=lossBreach/at";
+    private static final String COLUMNS = "name role keyIds limits/"
+            + String.join(" limits/", LimitsEntry.NAMES).replace(" limits/dailyLoss", " payForSpeed limits/dailyLoss")
+            + " BREACHED=lossBreach/at";
 
     private TraderCommands() {}
 

@@ -85,7 +85,10 @@ public final class OrderView {
     }
 
     static void saving(Printer out, JsonNode compared) {
-        if (compared.hasNonNull("bestSingleVenue")) {
+        if (compared.has("arrivalCost")) {
+            out.line(compared, "Cost against the price of {arrivalPrice} that it met: {arrivalCost}");
+        } else if (compared.hasNonNull("bestSingleVenue")
+                && !compared.path("order").has("stopPrice")) {
             out.line(
                     compared,
                     "Saving against the best single venue ({bestSingleVenue/venue}, which would fill {bestSingleVenue/size}): {saving} on {comparedSize}");

@@ -1,14 +1,14 @@
 package io.crossvenue.core.desk;
 
-import java.util.Objects;
-import java.util.ArrayList;
 import io.crossvenue.core.Refusal;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;

@@ -1,9 +1,9 @@
 package io.crossvenue.core.desk;
 
-import java.util.Objects;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.order.OrderOptions;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,7 +61,8 @@ public record Trader(
 
     /** For an alert or a refusal, while a breach is in force. */
     public String describeBreach() {
-        return name + " has lost " + Dollars.moneyText(Objects.requireNonNull(loss).breachMicros())
+        return name + " has lost "
+                + Dollars.moneyText(Objects.requireNonNull(loss).breachMicros())
                 + " in a day, and is past its limit on daily loss. It may only close, with reduceOnly, until an operator runs 'admin unkill trader "
                 + name + "'";
     }

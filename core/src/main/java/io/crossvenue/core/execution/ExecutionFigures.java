@@ -9,6 +9,7 @@ import java.util.OptionalLong;
 @SuppressWarnings("EnumOrdinal") // See Measure.
 public final class ExecutionFigures {
     private static final int MEASURES = Measure.values().length;
+    private static final int FIRST_SLICED = Measure.SLICED.ordinal();
 
     private final long[] sums = new long[MEASURES];
     private final TimeCounts answerTimes = new TimeCounts();
@@ -27,7 +28,9 @@ public final class ExecutionFigures {
         CHILDREN,
         REJECTS,
         MISSES,
-        LOST
+        LOST,
+        SLICED,
+        SLICED_COST_MICROS
     }
 
     public long sum(Measure measure) {
@@ -62,7 +65,7 @@ public final class ExecutionFigures {
 
     /** Adds what another row has written. */
     void add(ByteReader in) {
-        for (int i = 0; i < MEASURES; i++) {
+        for (int i = 0; i < FIRST_SLICED; i++) {
             sums[i] += in.signed();
         }
         answerTimes.add(in);
@@ -70,10 +73,23 @@ public final class ExecutionFigures {
     }
 
     void write(ByteWriter out) {
-        for (long sum : sums) {
-            out.signed(sum);
+        for (int i = 0; i < FIRST_SLICED; i++) {
+            out.signed(sums[i]);
         }
         answerTimes.write(out);
         doneTimes.write(out);
+    }
+
+    boolean hasSliced() {
+        return sum(Measure.SLICED) != 0 || sum(Measure.SLICED_COST_MICROS) != 0;
+    }
+
+    void addSliced(ByteReader in) {
+        add(Measure.SLICED, in.signed());
+        add(Measure.SLICED_COST_MICROS, in.signed());
+    }
+
+    void writeSliced(ByteWriter out) {
+        out.signed(sum(Measure.SLICED)).signed(sum(Measure.SLICED_COST_MICROS));
     }
 }

@@ -3,11 +3,9 @@ package io.crossvenue.core.execution;
 import io.crossvenue.core.execution.ExecutionFigures.Measure;
 import io.crossvenue.core.format.ByteReader;
 import io.crossvenue.core.format.ByteWriter;
-import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Fill;
-import io.crossvenue.core.order.Level;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Saving;
 import java.util.Collection;
@@ -29,14 +27,9 @@ public final class ExecutionTally {
 
     /** An order with what follows from its market on arrival, which is slow to decode. */
     private record Priced(
-            Order order, Saving saving, @Nullable Level best) {
+            Order order, Saving saving, @Nullable ArrivalCost cost) {
         Priced(Order order) {
-            this(
-                    order,
-                    order.saving(),
-                    order.arrival().seen().isEmpty()
-                            ? null
-                            : order.arrival().seen().get(0));
+            this(order, order.saving(), ArrivalCost.of(order));
         }
     }
 
@@ -83,6 +76,12 @@ public final class ExecutionTally {
         for (int left = in.count(); left > 0; left--) {
             row(in.text()).add(in);
         }
+        if (!in.atEnd()) {
+            total.addSliced(in);
+        }
+        while (!in.atEnd()) {
+            row(in.text()).addSliced(in);
+        }
     }
 
     public byte[] packed() {
@@ -90,6 +89,13 @@ public final class ExecutionTally {
         total.write(out);
         out.number(rows.size());
         rows.forEach((name, figures) -> figures.write(out.text(name)));
+        // These come last, since releases up to 0.6.0 stored sums without them.
+        total.writeSliced(out);
+        rows.forEach((name, figures) -> {
+            if (figures.hasSliced()) {
+                figures.writeSliced(out.text(name));
+            }
+        });
         return out.toBytes();
     }
 
@@ -167,11 +173,13 @@ public final class ExecutionTally {
         row.add(Measure.FILLED, times * fill.size());
         row.add(Measure.FEES_MICROS, times * fill.feeMicros());
         Child child = order.child(fill.childId());
-        if (child != null && !child.intent().resting() && priced.best != null) {
-            long atBestMicros = Sizes.totalMicros(priced.best.netMicros(), fill.size());
-            long dearerMicros = order.terms().side().cost(Sizes.valueMicros(fill.price(), fill.size()) - atBestMicros);
+        if (child != null && !child.intent().resting() && priced.cost != null) {
             row.add(Measure.TAKEN, times * fill.size());
-            row.add(Measure.SLIPPAGE_MICROS, times * (dearerMicros + fill.feeMicros()));
+            row.add(Measure.SLIPPAGE_MICROS, times * priced.cost.micros(fill));
+        }
+        if (order.terms().options().extra().sliceMillis() != 0 && priced.cost != null) {
+            row.add(Measure.SLICED, times * fill.size());
+            row.add(Measure.SLICED_COST_MICROS, times * priced.cost.micros(fill));
         }
     }
 

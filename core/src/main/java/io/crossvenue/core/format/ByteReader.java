@@ -135,6 +135,10 @@ public final class ByteReader {
         return bounded(number());
     }
 
+    public boolean atEnd() {
+        return at == bytes.length;
+    }
+
     /** Returns the value, which must have taken all the bytes. */
     public <T> T whole(T value) {
         require(at == bytes.length, "bytes are left over");

@@ -1,6 +1,5 @@
 package io.crossvenue.core.ledger;
 
-import io.crossvenue.core.desk.Trader;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.DeskChanges;
@@ -11,6 +10,7 @@ import io.crossvenue.core.desk.DeskSteps;
 import io.crossvenue.core.desk.DeskStop;
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.desk.Revision;
+import io.crossvenue.core.desk.Trader;
 import io.crossvenue.core.order.Note;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Stop;

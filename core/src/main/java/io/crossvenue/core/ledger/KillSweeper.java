@@ -43,8 +43,8 @@ final class KillSweeper {
     void cancel(MassCancel cancel) {
         String trader = cancel.orders().trader();
         if (ledger.orders().indexesOf(trader).openAbove(0, leaseOf(cancel)) != SortedLongs.NONE) {
-            kills = kills.plus(
-                    new KillSweeps.Sweep(new Kill(Kill.Scope.TRADER, trader), "", 0, ledger.lastNumber(), cancel, false));
+            kills = kills.plus(new KillSweeps.Sweep(
+                    new Kill(Kill.Scope.TRADER, trader), "", 0, ledger.lastNumber(), cancel, false));
         }
     }
 

@@ -32,11 +32,13 @@ public record KillSweeps(boolean sliced, List<Sweep> sweeps, boolean lossesSlice
             String by,
             long after,
             long through,
-            @Nullable MassCancel cancel, boolean lossLimit) {
+            @Nullable MassCancel cancel,
+            boolean lossLimit) {
         boolean covers(Order order) {
             return cancel == null
- ? kill.covers(order.key()) && !(lossLimit && order.terms().options().reduceOnly())
- : cancel.covers(order);
+                    ? kill.covers(order.key())
+                            && !(lossLimit && order.terms().options().reduceOnly())
+                    : cancel.covers(order);
         }
 
         Stop reason() {

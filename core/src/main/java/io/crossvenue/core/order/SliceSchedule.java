@@ -14,8 +14,8 @@ public record SliceSchedule(long startMicros, long lengthMicros, long count) {
     /** For an order whose stop, if it has one, has triggered. */
     public static SliceSchedule of(Order order) {
         Released released = order.released();
-        boolean triggered = released != null && released.triggeredAtMicros() != 0;
-        return of(order.terms(), triggered ? released.triggeredAtMicros() : order.createdAtMicros());
+        long triggeredAt = released == null ? 0 : released.triggeredAtMicros();
+        return of(order.terms(), triggeredAt == 0 ? order.createdAtMicros() : triggeredAt);
     }
 
     /** The slice that has begun by then, from 0. */

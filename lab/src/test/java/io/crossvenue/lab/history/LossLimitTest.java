@@ -93,6 +93,7 @@ class LossLimitTest {
         lose("C0", 600);
 
         limitAnn();
+        routers.runFor(1_000);
 
         assertThat(isBreached()).isTrue();
     }

@@ -36,7 +36,9 @@ record LossRule(long nowMicros, long dayMicros) {
         LossCount count = old == null || old.sinceMicros() < dayMicros ? LossCount.from(dayMicros) : old;
         List<Long> starts = new ArrayList<>();
         long loss = 0;
-        for (int shard = 0; shard < Math.max(profits.size(), count.profitMicros().size()); shard++) {
+        for (int shard = 0;
+                shard < Math.max(profits.size(), count.profitMicros().size());
+                shard++) {
             Profit profit = shard < profits.size() ? profits.get(shard) : null;
             long start = count.profitOn(shard);
             if (profit != null) {

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LossWatch {
     private static final long EVERY_NS = 1_000 * Time.MILLIS;
+    private static final long RETRY_NS = 20 * Time.MILLIS;
     /** A shard that has not answered by then counts as it last did. */
     private static final long PATIENCE_NS = 500 * Time.MILLIS;
     /** A gain on a shard that is still starting may make up for a loss on another, so a first answer is awaited for longer. */
@@ -95,11 +96,15 @@ public final class LossWatch {
                 .whenComplete((all, failure) -> read.complete(failure == null));
         read.thenAccept(whole -> loop.execute(() -> {
             patience.cancel();
-            if (whole || loop.nowNs() - watchingSinceNs >= FIRST_PATIENCE_NS) {
+            boolean judged = whole || loop.nowNs() - watchingSinceNs >= FIRST_PATIENCE_NS;
+            if (judged) {
                 judge(asOf, traders);
             }
             checking = false;
-            checkIn(desk.hasSameTradersAs(asOf) && desk.limits().equals(asOf.limits()) ? EVERY_NS : 0);
+            checkIn(
+                    desk.hasSameTradersAs(asOf) && desk.limits().equals(asOf.limits())
+                            ? (judged ? EVERY_NS : RETRY_NS)
+                            : 0);
         }));
     }
 

@@ -1,8 +1,8 @@
 package io.crossvenue.router.shard.reads;
 
-import io.crossvenue.core.ledger.LastMarket;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.history.History;
+import io.crossvenue.core.ledger.LastMarket;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.ledger.OrderImage;
 import io.crossvenue.core.ledger.OrderTable;
