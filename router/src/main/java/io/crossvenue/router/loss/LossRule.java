@@ -11,12 +11,13 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Says what a trader's count of loss should be at one moment. */
-record LossRule(long nowMicros, long dayMicros) {
-    /** A trader's last known profit on a shard whose log began at that time. */
-    record Profit(long micros, long shardBeganMicros) {}
-
-    static LossRule at(long nowMicros, TradingDay day) {
+/**
+ * Says what a trader's count of loss should be at one moment.
+ *
+ * @param foundedMicros when the cluster began, with no profit or loss
+ */
+record LossRule(long nowMicros, long dayMicros, long foundedMicros) {
+    static LossRule at(long nowMicros, TradingDay day, long foundedMicros) {
         Instant now = Instant.EPOCH.plus(nowMicros, ChronoUnit.MICROS);
         ZoneId zone = ZoneId.of(day.zone());
         LocalTime starts = LocalTime.MIDNIGHT.plusMinutes(day.startMinute());
@@ -25,11 +26,11 @@ record LossRule(long nowMicros, long dayMicros) {
         if (start.isAfter(now)) {
             start = date.minusDays(1).atTime(starts).atZone(zone).toInstant();
         }
-        return new LossRule(nowMicros, start.getEpochSecond() * 1_000_000);
+        return new LossRule(nowMicros, start.getEpochSecond() * 1_000_000, foundedMicros);
     }
 
-    /** @param profits by shard, with null for one that has never answered, which counts as neither a gain nor a loss */
-    LossCount next(@Nullable LossCount old, long limitMicros, List<@Nullable Profit> profits) {
+    /** @param profits the last known on each shard, with null for one that has never answered, which counts as neither a gain nor a loss */
+    LossCount next(@Nullable LossCount old, long limitMicros, List<@Nullable Long> profits) {
         if (old != null && old.breachedAtMicros() != 0) {
             return old;
         }
@@ -39,13 +40,13 @@ record LossRule(long nowMicros, long dayMicros) {
         for (int shard = 0;
                 shard < Math.max(profits.size(), count.profitMicros().size());
                 shard++) {
-            Profit profit = shard < profits.size() ? profits.get(shard) : null;
+            Long profit = shard < profits.size() ? profits.get(shard) : null;
             long start = count.profitOn(shard);
             if (profit != null) {
                 if (start == LossCount.UNREAD) {
-                    start = profit.shardBeganMicros >= count.sinceMicros() ? 0 : profit.micros;
+                    start = foundedMicros >= count.sinceMicros() ? 0 : profit;
                 }
-                loss += start - profit.micros;
+                loss += start - profit;
             }
             starts.add(start);
         }

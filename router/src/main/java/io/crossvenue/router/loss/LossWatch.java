@@ -9,7 +9,6 @@ import io.crossvenue.core.desk.Trader;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.replication.Placement;
 import io.crossvenue.router.front.ClusterFront;
-import io.crossvenue.router.loss.LossRule.Profit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -110,10 +109,13 @@ public final class LossWatch {
 
     /** Against the desk from before the reading, so that no count starts from profits that are older than it is. */
     private void judge(Desk asOf, List<String> traders) {
-        LossRule rule = LossRule.at(front.get().clockMicros(), asOf.limits().day());
+        LossRule rule = LossRule.at(
+                front.get().clockMicros(),
+                asOf.limits().day(),
+                asOf.history().get(0).atMicros());
         List<LossCount.Step> steps = new ArrayList<>();
         for (String name : traders) {
-            List<@Nullable Profit> profits = new ArrayList<>();
+            List<@Nullable Long> profits = new ArrayList<>();
             shards.forEach(shard -> profits.add(shard.of(name)));
             Trader trader = asOf.trader(name);
             LossCount before = trader == null ? null : trader.loss();

@@ -1,7 +1,6 @@
 package io.crossvenue.router.loss;
 
 import io.crossvenue.router.call.Notice;
-import io.crossvenue.router.loss.LossRule.Profit;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,7 +13,7 @@ final class ShardProfits {
     private static final int TRADERS_PER_READ = 500;
 
     private final Function<List<String>, CompletableFuture<Notice.ProfitsAre>> read;
-    private Map<String, Profit> known = Map.of();
+    private Map<String, Long> known = Map.of();
     private CompletableFuture<?> reading = CompletableFuture.completedFuture(null);
 
     ShardProfits(Function<List<String>, CompletableFuture<Notice.ProfitsAre>> read) {
@@ -22,27 +21,27 @@ final class ShardProfits {
     }
 
     @Nullable
-    Profit of(String trader) {
+    Long of(String trader) {
         return known.get(trader);
     }
 
     /** No second reading begins beside one that is slow. The result fails if the shard does not answer. */
     CompletableFuture<?> refresh(List<String> traders) {
         if (reading.isDone()) {
-            Map<String, Profit> fresh = new HashMap<>();
+            Map<String, Long> fresh = new HashMap<>();
             reading = readFrom(0, traders, fresh).thenRun(() -> known = fresh);
         }
         return reading;
     }
 
-    private CompletableFuture<@Nullable Void> readFrom(int from, List<String> traders, Map<String, Profit> into) {
+    private CompletableFuture<@Nullable Void> readFrom(int from, List<String> traders, Map<String, Long> into) {
         if (from >= traders.size()) {
             return CompletableFuture.completedFuture(null);
         }
         List<String> page = List.copyOf(traders.subList(from, Math.min(traders.size(), from + TRADERS_PER_READ)));
         return read.apply(page).thenCompose(answer -> {
             for (int i = 0; i < page.size(); i++) {
-                into.put(page.get(i), new Profit(answer.micros().get(i), answer.beganMicros()));
+                into.put(page.get(i), answer.micros().get(i));
             }
             return readFrom(from + page.size(), traders, into);
         });

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.core.desk.LossCount;
 import io.crossvenue.core.desk.TradingDay;
-import io.crossvenue.router.loss.LossRule.Profit;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
@@ -21,19 +20,19 @@ class LossRuleTest {
         "2027-03-14T21:00:00Z, 2027-03-14T21:00:00Z"
     })
     void aDayBeginsByItsZonesClockInSummerAndWinter(Instant now, Instant began) {
-        LossRule rule = LossRule.at(now.toEpochMilli() * 1_000, new TradingDay(17 * 60, "America/New_York"));
+        LossRule rule = LossRule.at(now.toEpochMilli() * 1_000, new TradingDay(17 * 60, "America/New_York"), 0);
 
         assertThat(rule.dayMicros()).isEqualTo(began.toEpochMilli() * 1_000);
     }
 
     @Test
-    void aShardThatHasNeverAnsweredCountsFromItsFirstAnswerAndANewOneFromNothing() {
-        LossRule rule = new LossRule(2_000, 1_000);
+    void aShardThatHasNeverAnsweredCountsFromItsFirstAnswer() {
+        LossRule rule = new LossRule(2_000, 1_000, 1);
 
-        LossCount first = rule.next(null, 100, Arrays.asList(new Profit(-700, 1), null));
+        LossCount first = rule.next(null, 100, Arrays.asList(-700L, null));
         assertThat(first).isEqualTo(new LossCount(1_000, List.of(-700L, LossCount.UNREAD), 0, 0));
 
-        assertThat(rule.next(first, 100, List.of(new Profit(-760, 1), new Profit(900, 1), new Profit(-50, 1_500))))
-                .isEqualTo(new LossCount(1_000, List.of(-700L, 900L, 0L), 2_000, 110));
+        assertThat(rule.next(first, 100, List.of(-810L, 900L)))
+                .isEqualTo(new LossCount(1_000, List.of(-700L, 900L), 2_000, 110));
     }
 }

@@ -50,7 +50,6 @@ final class ProfitReads {
                 .map(trader -> new Held(trader, committed.positions(trader)))
                 .toList();
         Desk desk = committed.desk();
-        long beganMicros = committed.history().beganMicros();
         if (lastMarks.size() > 2 * prunedAtSize) {
             lastMarks.keySet().removeIf(contract -> desk.contract(contract) == null);
             prunedAtSize = lastMarks.size();
@@ -66,7 +65,7 @@ final class ProfitReads {
                     return true;
                 }
                 worker.execute(() -> {
-                    Notice answer = profits(caller.id(), held, desk, found, beganMicros);
+                    Notice answer = profits(caller.id(), held, desk, found);
                     loop.execute(() -> caller.tell(answer));
                 });
                 return false;
@@ -87,10 +86,10 @@ final class ProfitReads {
                 logged == null ? mark : (logged.toBuy() + logged.toSell()) * Dollars.MICROS_PER_PRICE_UNIT / 2);
     }
 
-    private static Notice profits(long id, List<Held> held, Desk desk, Map<String, Long> marks, long beganMicros) {
+    private static Notice profits(long id, List<Held> held, Desk desk, Map<String, Long> marks) {
         try {
             return new Notice.ProfitsAre(
-                    id, held.stream().map(each -> profit(each, desk, marks)).toList(), beganMicros);
+                    id, held.stream().map(each -> profit(each, desk, marks)).toList());
         } catch (ArithmeticException tooLarge) {
             return new Notice.Refused(id, RefusalCode.UNAVAILABLE, "the positions are too large to add up");
         }
