@@ -29,6 +29,12 @@ public interface Host {
     /** Notes that a rare branch was taken, for metrics and for the simulator's coverage. Any thread may call it. */
     void count(Enum<?> event);
 
+    default void count(Enum<?> event, int times) {
+        for (int i = 0; i < times; i++) {
+            count(event);
+        }
+    }
+
     /** Whether to carry on after a bug that can be contained. A simulated process halts instead, so that its run fails. */
     default boolean survivesBugs() {
         return true;

@@ -47,7 +47,7 @@ public final class ChildTrades {
 
     /** The gross size that the order shows for the child: its fills and late fills. */
     public long booked() {
-        return child.filled() + sizeOf(corrections(Kind.LATE_FILL));
+        return child.filled() + (draft.corrections.isEmpty() ? 0 : sizeOf(corrections(Kind.LATE_FILL)));
     }
 
     public boolean byHand(Fill fill) {

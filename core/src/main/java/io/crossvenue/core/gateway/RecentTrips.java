@@ -1,7 +1,7 @@
 package io.crossvenue.core.gateway;
 
 import io.crossvenue.core.Time;
-import java.util.stream.IntStream;
+import java.util.Arrays;
 
 /** A venue's last few round trips. An old one says nothing of the venue now, so it lapses. */
 final class RecentTrips {
@@ -20,11 +20,14 @@ final class RecentTrips {
 
     /** 0 if there is none. */
     long medianNs(long nowNs) {
-        long[] fresh = IntStream.range(0, (int) Math.min(count, KEPT))
-                .filter(place -> nowNs - endedNs[place] < LAPSE_NS)
-                .mapToLong(place -> tookNs[place])
-                .sorted()
-                .toArray();
-        return fresh.length == 0 ? 0 : fresh[fresh.length / 2];
+        long[] fresh = new long[KEPT];
+        int found = 0;
+        for (int place = 0; place < Math.min(count, KEPT); place++) {
+            if (nowNs - endedNs[place] < LAPSE_NS) {
+                fresh[found++] = tookNs[place];
+            }
+        }
+        Arrays.sort(fresh, 0, found);
+        return fresh[found / 2];
     }
 }

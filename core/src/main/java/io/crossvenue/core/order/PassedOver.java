@@ -1,7 +1,6 @@
 package io.crossvenue.core.order;
 
 import io.crossvenue.core.Hundredths;
-import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -15,11 +14,14 @@ public record PassedOver(
 
     /** Why an order that takes all it can gets no more, with these levels passed over. */
     public static Stop shortfall(List<PassedOver> levels) {
-        return levels.stream()
-                .map(level -> level.why.stop())
-                .filter(stop -> stop != Stop.NO_LIQUIDITY)
-                .min(Comparator.naturalOrder())
-                .orElse(Stop.NO_LIQUIDITY);
+        Stop first = Stop.NO_LIQUIDITY;
+        for (PassedOver level : levels) {
+            Stop stop = level.why.stop();
+            if (stop != Stop.NO_LIQUIDITY && (first == Stop.NO_LIQUIDITY || stop.compareTo(first) < 0)) {
+                first = stop;
+            }
+        }
+        return first;
     }
 
     /** With a level behind it, which was passed over for the same cause. */

@@ -153,7 +153,12 @@ public final class RealHost implements Host, AutoCloseable {
 
     @Override
     public void count(Enum<?> event) {
-        counts.computeIfAbsent(event, unused -> new LongAdder()).increment();
+        count(event, 1);
+    }
+
+    @Override
+    public void count(Enum<?> event, int times) {
+        counts.computeIfAbsent(event, unused -> new LongAdder()).add(times);
     }
 
     /** How often each event has been counted, by {@code Type.CONSTANT}. */
