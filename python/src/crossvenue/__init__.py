@@ -2,7 +2,7 @@
 
 from .client import Client
 from .errors import CrossvenueError, OutcomeUnknown, Refused, StreamGap
-from .models import Book, Level, Order, Trade
+from .models import Book, Level, Order, Position, Settlement, Trade
 from .standing import StandingOrder
 from .streams import OrderStream
 
@@ -14,7 +14,9 @@ __all__ = [
     "Order",
     "OrderStream",
     "OutcomeUnknown",
+    "Position",
     "Refused",
+    "Settlement",
     "StandingOrder",
     "StreamGap",
     "Trade",

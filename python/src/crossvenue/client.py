@@ -16,7 +16,7 @@ from urllib.parse import quote
 from . import arguments
 from .errors import CrossvenueError, OutcomeUnknown, Refused, StreamGap
 from .lease import keep_renewing
-from .models import Book, Json, Order, Outcome, Price, Side, Size, TimeInForce
+from .models import Book, Json, Order, Outcome, Position, Price, Settlement, Side, Size, TimeInForce
 from .repeats import Repeater
 from .routers import Request, Routers
 from .streams import OrderStream, first_cursor, latest_books
@@ -198,6 +198,20 @@ class Client:
             for raw in page["orders"]:
                 yield self._read(raw)
             cursor = page["nextCursor"]
+
+    async def positions(self, **filters: str) -> AsyncIterator[Position]:
+        """Every page of `GET /v1/positions`, perhaps of one `account` or `contract`."""
+        cursor = ""
+        while cursor is not None:
+            page = await self.get("/v1/positions", cursor=cursor, **filters)
+            for raw in page["positions"]:
+                yield Position.read(raw)
+            cursor = page["nextCursor"]
+
+    async def settlements(self, after: str = "", **filters: str) -> tuple[list[Settlement], str]:
+        """The payouts since a cursor, perhaps of one `account`, and the next cursor. Save the two together."""
+        export = await self.get("/v1/settlements", after=after, heartbeat="true", **filters)
+        return list(map(Settlement.read, export["rows"])), export["cursor"]
 
     def order_stream(self, cursor: str = "", *, desk: bool = False) -> OrderStream:
         """With no cursor, it begins with the open orders. With `desk`, it is the drop copy of every trader's."""

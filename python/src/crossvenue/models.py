@@ -1,5 +1,6 @@
-"""Orders and books. Prices, money and sizes are exact decimals, and `raw` has every field that the router sent."""
+"""Orders, books and payouts. Prices, money and sizes are exact decimals, and `raw` has every field that the router sent."""
 
+import re
 from dataclasses import dataclass, field
 from datetime import datetime
 from decimal import Decimal
@@ -156,3 +157,44 @@ class Book:
         return cls(
             raw["contract"], tuple(map(Level.read, raw["bids"])), tuple(map(Level.read, raw["asks"])), time, raw=raw
         )
+
+
+@dataclass(frozen=True)
+class Position:
+    """`size` is in YES, and negative when short. `account` is None unless it is a broker's customer's."""
+
+    account: str | None
+    contract: str
+    size: Decimal
+    cash: Decimal
+    average_cost: Decimal | None
+    realized: Decimal | None
+    unrealized: Decimal | None
+    raw: Json = field(repr=False, compare=False)
+
+    @classmethod
+    def read(cls, raw: Json) -> Self:
+        figures = (_decimal_if_any(raw[name]) for name in ("averageCost", "realized", "unrealized"))
+        average_cost, realized, unrealized = figures
+        size, cash = Decimal(raw["size"]), Decimal(raw["cash"])
+        return cls(raw.get("account"), raw["contract"], size, cash, average_cost, realized, unrealized, raw)
+
+
+@dataclass(frozen=True)
+class Settlement:
+    """What a result paid on one venue. `cash` is `size` times `payout`, and a later row may take it back."""
+
+    id: str
+    trader: str
+    account: str | None
+    contract: str
+    venue: str
+    size: Decimal
+    payout: Decimal
+    cash: Decimal
+
+    @classmethod
+    def read(cls, row: dict[str, str]) -> Self:
+        account = re.sub("(^|;)'", r"\1", row["account"])  # The export guards text that a spreadsheet would run.
+        size, payout, cash = (Decimal(row[name]) for name in ("size", "payout", "cash"))
+        return cls(row["id"], row["trader"], account or None, row["contract"], row["venue"], size, payout, cash)

@@ -1,6 +1,8 @@
 """The connections to the routers, the choice of one, and the cluster's time."""
 
 import asyncio
+import csv
+import io
 import json
 import ssl
 import time
@@ -198,6 +200,8 @@ class Routers:
         data = None if request.body is None else json.dumps(request.body, default=_encode)
         session = self._urgent if request.urgent else self._usual
         timeout = aiohttp.ClientTimeout(total=seconds)
+        if "heartbeat" in request.query:  # An export may take any time, while its router shows that it is at work.
+            timeout = aiohttp.ClientTimeout(connect=seconds, sock_read=seconds)
         copies = _Copies()
         try:
             async with session.request(
@@ -210,7 +214,11 @@ class Routers:
                 allow_redirects=False,
                 trace_request_ctx=copies,
             ) as response:
-                return Answer(response.status, parse(await response.read()), copies.count)
+                body = await response.read()
+                if response.content_type == "text/csv":
+                    rows = list(csv.DictReader(io.StringIO(body.decode(), newline="")))
+                    return Answer(response.status, {"rows": rows, "cursor": response.headers.get("Crossvenue-Cursor")})
+                return Answer(response.status, parse(body), copies.count)
         except (aiohttp.ClientError, TimeoutError, ValueError) as error:
             return Answer(0, {"detail": f"no answer ({str(error) or 'timed out'})"}, copies.count)
 

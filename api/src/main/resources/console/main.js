@@ -19,7 +19,7 @@ import { shortcuts, startKeyboard } from "./ui/keyboard.js";
 import { setVenues } from "./ui/venues.js";
 
 /** Each role's pages, the first of which opens. @type {Record<string, string[]>} */
-const PAGES = { trader: ["trade", "positions"], operator: ["trade", "operations", "reports", "positions"], auditor: ["reports", "operations", "positions"] };
+const PAGES = { trader: ["trade", "positions"], broker: ["trade", "positions"], operator: ["trade", "operations", "reports", "positions"], auditor: ["reports", "operations", "positions"] };
 
 routers.watch();
 const me = await signIn(async () => {
@@ -31,7 +31,8 @@ const me = await signIn(async () => {
 let { role } = me;
 
 function showPage() {
-  for (const id of ["exposure", "balances"]) byId(id).hidden = role === "trader";
+  for (const id of ["exposure", "balances"]) byId(id).hidden = role === "trader" || role === "broker";
+  byId("own-account").hidden = role !== "broker";
   const pages = PAGES[role];
   const shown = pages.find((page) => location.hash === `#${page}`) ?? pages[0];
   document.body.dataset.role = role;

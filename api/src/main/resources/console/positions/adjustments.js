@@ -4,9 +4,10 @@ import { button, element, tag } from "../ui/dom.js";
 import { price, time } from "../ui/format.js";
 import { table } from "../ui/table.js";
 import { venueLabel, venueNames } from "../ui/venues.js";
-import { signed, venueParts } from "./columns.js";
+import { holderIn, positionFields, signed, venueParts, whose } from "./columns.js";
 
-/** @typedef {{id: string, trader: string, contract: string, venue: string, size: number, price: string, note: string, at: string}} Adjustment */
+/** @typedef {import("./columns.js").Holder} Holder */
+/** @typedef {{id: string, trader: string, account?: string, contract: string, venue: string, size: number, price: string, note: string, at: string}} Adjustment */
 
 /** An undo's id is that of its adjustment, with this ending. */
 const UNDO = "~undo";
@@ -15,16 +16,16 @@ const UNDO = "~undo";
 export function askToAdjust(onBooked) {
   ask({
     title: "Adjust a trader's position",
-    content: [field("Trader", { name: "trader", required: true }), field("Contract", { name: "contract", required: true })],
+    content: positionFields(),
     verb: "Show position",
-    action: (fields) => show(String(fields.get("trader")), String(fields.get("contract")), onBooked),
+    action: (fields) => show(holderIn(fields), String(fields.get("contract")), onBooked),
   });
 }
 
-/** @param {string} trader @param {string} contract @param {() => void} onBooked */
-async function show(trader, contract, onBooked) {
-  const [position] = (await get("/v1/admin/positions", { trader, contract })).positions;
-  const earlier = await standing(trader, contract);
+/** @param {Holder} holder @param {string} contract @param {() => void} onBooked */
+async function show(holder, contract, onBooked) {
+  const [position] = (await get("/v1/admin/positions", { ...holder, contract })).positions;
+  const earlier = await standing(holder, contract);
 
   /** @param {Adjustment} adjustment */
   function undo(adjustment) {
@@ -44,7 +45,7 @@ async function show(trader, contract, onBooked) {
   // The dialog has one id, so confirming again after a lost answer cannot book twice.
   const id = newId();
   const dialog = ask({
-    title: `Adjust ${trader}'s position in ${contract}`,
+    title: `Adjust ${whose(holder)} position in ${contract}`,
     content: [
       tag("p", `YES held: ${signed(position?.size ?? 0)} `, position && venueParts(position)),
       earlier.length > 0 && tag("div.earlier-adjustments", table(columns, earlier)),
@@ -62,19 +63,19 @@ async function show(trader, contract, onBooked) {
     verb: "Book adjustment",
     action: async (fields, onRepeat) => {
       const [venue, size, price, fee, note] = ["venue", "size", "price", "fee", "note"].map((name) => String(fields.get(name)).trim());
-      const body = { id, trader, contract, venue, size: Number(size), price, fee, note, carried: fields.has("carried") };
-      await deliver("POST", "/v1/admin/adjustments", body, { about: `Adjust ${trader}'s position in ${contract} by ${signed(body.size)}`, onRepeat });
+      const body = { id, ...holder, contract, venue, size: Number(size), price, fee, note, carried: fields.has("carried") };
+      await deliver("POST", "/v1/admin/adjustments", body, { about: `Adjust ${whose(holder)} position in ${contract} by ${signed(body.size)}`, onRepeat });
       onBooked();
     },
   });
 }
 
-/** Those that have not been undone, newest first. @param {string} trader @param {string} contract */
-async function standing(trader, contract) {
+/** Those that have not been undone, newest first. @param {Holder} holder @param {string} contract */
+async function standing(holder, contract) {
   /** @type {Adjustment[]} */
   const all = [];
   for (let cursor = ""; cursor !== null; ) {
-    const page = await get("/v1/admin/adjustments", { trader, contract, cursor });
+    const page = await get("/v1/admin/adjustments", { ...holder, contract, cursor });
     all.push(...page.adjustments);
     cursor = page.nextCursor ?? null;
   }
@@ -83,14 +84,14 @@ async function standing(trader, contract) {
 }
 
 /** @param {Adjustment} adjustment @param {() => void} onBooked */
-function askToUndo({ id, trader, contract, venue, size, price: paid, note }, onBooked) {
+function askToUndo({ id, trader, account, contract, venue, size, price: paid, note }, onBooked) {
   ask({
-    title: `Undo this adjustment of ${trader}'s position in ${contract}?`,
+    title: `Undo this adjustment of ${whose({ trader, account })} position in ${contract}?`,
     content: [tag("p", `${signed(size)} at ${price(paid)} on ${venue}`), note && tag("p.faint", note)],
     verb: "Undo adjustment",
     dangerous: true,
     action: async (_, onRepeat) => {
-      await deliver("DELETE", path`/v1/admin/adjustments/${id}`, null, { about: `Undo the adjustment of ${trader}'s position in ${contract}`, onRepeat });
+      await deliver("DELETE", path`/v1/admin/adjustments/${id}`, null, { about: `Undo the adjustment of ${whose({ trader, account })} position in ${contract}`, onRepeat });
       onBooked();
     },
   });

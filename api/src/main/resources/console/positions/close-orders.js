@@ -4,6 +4,9 @@ import { routers } from "../net/routers.js";
 import { isOpen, standing } from "../trade/words.js";
 import { count, price } from "../ui/format.js";
 import { sum } from "./close-side.js";
+import { whose } from "./columns.js";
+
+/** @typedef {import("./columns.js").Holder} Holder */
 
 const FOLLOW_FOR_MS = 15_000;
 /** About how many orders close opposite parts. */
@@ -25,9 +28,9 @@ export async function limitsOf(trader) {
  * short, and the other then goes only as far as leaves the net position that was meant.
  * @param {string} contract
  * @param {{side: string, size: number, sizeMin: number, limit: string}[]} sides
- * @param {{sizeMax: number, trader?: string, onRepeat: () => void}} options
+ * @param {{sizeMax: number, holder: Holder, onRepeat: () => void}} options
  */
-export async function sendCloses(contract, sides, { sizeMax, trader, onRepeat }) {
+export async function sendCloses(contract, sides, { sizeMax, holder, onRepeat }) {
   const legs = sides.map((side) => ({ ...side, left: Math.ceil(side.size), stopped: false, filled: 0, dollars: 0, why: "" }));
   const closed = () => sum(legs.map(({ filled }) => filled));
   const report = () =>
@@ -48,7 +51,8 @@ export async function sendCloses(contract, sides, { sizeMax, trader, onRepeat })
       const size = Math.min(next.left, most, sizeMax);
       const enterBy = new Date(routers.now() + ENTER_WITHIN_MS).toISOString();
       const order = { clientOrderId: newId(), contract, side: next.side, size, limit: next.limit, timeInForce: "ioc", reduceOnly: true, enterBy };
-      const ended = await untilEnded(order, sum(legs.map(({ left }) => left)) - size, trader, onRepeat);
+      if (holder.account) Object.assign(order, { account: holder.account });
+      const ended = await untilEnded(order, sum(legs.map(({ left }) => left)) - size, holder, onRepeat);
       next.filled = sum([next.filled, ended.filled]);
       next.dollars += ended.filled * Number(ended.averageNetPrice);
       next.left -= Math.ceil(ended.filled);
@@ -66,10 +70,12 @@ export async function sendCloses(contract, sides, { sizeMax, trader, onRepeat })
  * Its user decided on the next close without knowing what an earlier one would do, so this throws while one is in doubt, and once
  * more to tell its outcome.
  * @param {string} contract
- * @param {string} [trader]
+ * @param {Holder} holder
  */
-export function requireNoCloseInDoubt(contract, trader) {
-  const earlier = doubts.unattended.find(({ kind, path, body }) => kind === "close" && path === ordersOf(trader) && body.contract === contract);
+export function requireNoCloseInDoubt(contract, { trader, account }) {
+  const earlier = doubts.unattended.find(
+    ({ kind, path, body }) => kind === "close" && path === ordersOf(trader) && body.contract === contract && body.account === account,
+  );
   if (!earlier) return;
   if (earlier.outcome) {
     doubts.remove(earlier);
@@ -90,12 +96,12 @@ const ordersOf = (trader) => (trader ? path`/v1/admin/traders/${trader}/orders` 
  * A close is in doubt until it has ended, and not only until it is saved.
  * @param {{contract: string, side: string, size: number, limit: string, enterBy: string}} body
  * @param {number} unsent
- * @param {string | undefined} trader
+ * @param {Holder} holder
  * @param {() => void} onRepeat
  */
-async function untilEnded(body, unsent, trader, onRepeat) {
-  const about = `Close ${trader ? `${trader}'s` : "your"} position in ${body.contract} (${body.side} ${count(body.size)} YES, limit ${body.limit})`;
-  const close = { about, kind: /** @type {const} */ ("close"), unsent, method: "POST", path: ordersOf(trader), body, headers: {} };
+async function untilEnded(body, unsent, holder, onRepeat) {
+  const about = `Close ${whose(holder)} position in ${body.contract} (${body.side} ${count(body.size)} YES, limit ${body.limit})`;
+  const close = { about, kind: /** @type {const} */ ("close"), unsent, method: "POST", path: ordersOf(holder.trader), body, headers: {} };
   let { body: order } = await deliver("POST", close.path, body, { ...close, onRepeat });
   const doubt = { ...close, orderId: order.orderId };
   doubts.attend(doubt);

@@ -2,13 +2,13 @@ import { reopenWait } from "../banners.js";
 import { get, getPatiently, path, pause } from "../net/api.js";
 import { LIMIT_RULE } from "../trade/figures.js";
 import { contractState } from "../trade/words.js";
-import { ask, field, Retype } from "../ui/dialog.js";
+import { ask, Retype } from "../ui/dialog.js";
 import { byId, element, fill, say, tag } from "../ui/dom.js";
 import { describeKills, killsOfOrder } from "../ui/kills.js";
 import { markFresh, markStale } from "../ui/stale.js";
 import { limitsOf, requireNoCloseInDoubt, sendCloses } from "./close-orders.js";
 import { CloseSide, sum } from "./close-side.js";
-import { signed, venueParts } from "./columns.js";
+import { holderIn, positionFields, signed, venueParts, whose } from "./columns.js";
 
 const STALE_AFTER_MS = 1500;
 
@@ -16,9 +16,10 @@ const STALE_AFTER_MS = 1500;
  * Asks for the limits at which to close a position, and follows it and its book meanwhile. The dialog stays until nothing is held.
  * @param {import("./columns.js").Position} position
  * @param {() => void} onSent
- * @param {string} [trader] whose it is, if an operator closes it
+ * @param {import("./columns.js").Holder} holder
  */
-export function askToClose(position, onSent, trader) {
+export function askToClose(position, onSent, holder) {
+  const { trader, account } = holder;
   const { contract } = position;
   const both = [new CloseSide("sell"), new CloseSide("buy")];
   const sides = () => both.filter(({ size }) => size > 0);
@@ -55,7 +56,7 @@ export function askToClose(position, onSent, trader) {
 
   async function look(read = get) {
     const [page, shown, described] = await Promise.all([
-      trader ? read("/v1/admin/positions", { trader, contract }) : read("/v1/positions", { contract }),
+      read(trader ? "/v1/admin/positions" : "/v1/positions", { ...holder, contract }),
       read(path`/v1/books/${contract}`, { depth: "100" }),
       read(path`/v1/contracts/${contract}`),
     ]);
@@ -80,11 +81,11 @@ export function askToClose(position, onSent, trader) {
     draw();
   });
   const dialog = ask({
-    title: `Close ${trader ? `${trader}'s` : "your"} position in ${contract}?`,
+    title: `Close ${whose(holder)} position in ${contract}?`,
     content: [parts, fields, warning],
     verb: "Close position",
     action: async (_, onRepeat) => {
-      requireNoCloseInDoubt(contract, trader);
+      requireNoCloseInDoubt(contract, holder);
       const asked = sides();
       const shown = asked.map(({ size, limit }) => ({ size, limit }));
       const mistyped = asked.find(({ limit }) => !limit);
@@ -108,8 +109,8 @@ export function askToClose(position, onSent, trader) {
       });
       // Another tab's close is not among this one's doubts.
       const others = asked.some(({ open }) => open > 0) ? " Other orders were open, and that leaves out what they trade." : "";
-      const report = (await sendCloses(contract, orders, { sizeMax: allowed("orderSize"), trader, onRepeat }).finally(onSent)) + others;
-      say(byId("close-result"), `Last close, of ${trader ? `${trader}'s ` : ""}${contract}: ${report}`);
+      const report = (await sendCloses(contract, orders, { sizeMax: allowed("orderSize"), holder, onRepeat }).finally(onSent)) + others;
+      say(byId("close-result"), `Last close, of ${trader || account ? `${whose(holder)} ` : ""}${contract}: ${report}`);
       await look(getPatiently).catch(() => {
         throw new Error(report);
       });
@@ -123,13 +124,13 @@ export function askToClose(position, onSent, trader) {
 export function askToCloseForTrader(onSent) {
   ask({
     title: "Close a trader's position",
-    content: [field("Trader", { name: "trader", required: true }), field("Contract", { name: "contract", required: true })],
+    content: positionFields(),
     verb: "Show position",
     action: async (fields) => {
-      const [trader, contract] = [String(fields.get("trader")), String(fields.get("contract"))];
-      const [position] = (await getPatiently("/v1/admin/positions", { trader, contract })).positions;
-      if (!Object.values(position?.byVenue ?? {}).some(Boolean)) throw new Error(`${trader} holds none of ${contract} on any venue.`);
-      askToClose(position, onSent, trader);
+      const [holder, contract] = [holderIn(fields), String(fields.get("contract"))];
+      const [position] = (await getPatiently("/v1/admin/positions", { ...holder, contract })).positions;
+      if (!Object.values(position?.byVenue ?? {}).some(Boolean)) throw new Error(`${holder.account ?? holder.trader} holds none of ${contract} on any venue.`);
+      askToClose(position, onSent, holder);
     },
   });
 }

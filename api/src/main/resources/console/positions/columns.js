@@ -1,3 +1,4 @@
+import { field } from "../ui/dialog.js";
 import { tag } from "../ui/dom.js";
 import { count, money, NONE } from "../ui/format.js";
 import { venueLabel } from "../ui/venues.js";
@@ -7,6 +8,7 @@ import { venueLabel } from "../ui/venues.js";
  * @typedef {object} Position
  * @property {string} contract
  * @property {string} [trader]
+ * @property {string} [account] of a broker
  * @property {string | null} [event]
  * @property {string | null} [venue]
  * @property {number} size
@@ -27,6 +29,24 @@ export const moneyOrNone = (decimal) => (decimal === null ? NONE : money(decimal
 
 /** @param {number} size */
 export const signed = (size) => (size > 0 ? "+" : size < 0 ? "−" : "") + count(Math.abs(size));
+
+/**
+ * Whose position it is, as the API's parameters. It has no trader if it is the user's, and no account unless it is a broker's customer's.
+ * @typedef {{trader?: string, account?: string}} Holder
+ */
+
+/** @param {Holder} holder */
+export const whose = ({ trader, account }) => (account ? `${trader ? `${trader}'s ` : ""}account ${account}'s` : trader ? `${trader}'s` : "your");
+
+/** For an operator to name a position. */
+export const positionFields = () => [
+  field("Trader", { name: "trader", required: true }),
+  field("Contract", { name: "contract", required: true }),
+  field("Account, if the trader is a broker", { name: "account", maxlength: 64 }),
+];
+
+/** @param {FormData} fields @returns {Holder} */
+export const holderIn = (fields) => Object.fromEntries(["trader", "account"].map((name) => [name, String(fields.get(name))]).filter(([, value]) => value));
 
 /** Where a position is held. @param {Position} position */
 export function venueParts({ byVenue, carried }) {

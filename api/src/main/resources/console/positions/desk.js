@@ -9,6 +9,7 @@ import { askToAdjust } from "./adjustments.js";
 import { askToCloseForTrader } from "./close.js";
 import { moneyOrNone, PROFIT, signed } from "./columns.js";
 import { askForContract } from "./contract-life.js";
+import { askForCustomer } from "./customer.js";
 import { askForStatement } from "./statement.js";
 
 /** @type {import("../ui/table.js").Column<{venue: string, cash: string | null, free: string | null, asOf: string | null, silence: string}>[]} */
@@ -46,6 +47,7 @@ export function startDeskPositions() {
     neverAnswered: (why) => redraw(byId("exposure-body"), tag("p.empty", `Not known: ${why}.`)),
   });
   byId("close-for").addEventListener("click", () => askToCloseForTrader(() => exposure.refresh()));
+  byId("find-customer").addEventListener("click", askForCustomer);
   byId("adjust").addEventListener("click", () => askToAdjust(() => exposure.refresh()));
   byId("contract-life").addEventListener("click", () => askForContract(() => exposure.refresh()));
   byId("statement").addEventListener("click", askForStatement);

@@ -1,6 +1,6 @@
 import { get } from "../net/api.js";
 import { Poll } from "../net/poll.js";
-import { button, byId, say, tag } from "../ui/dom.js";
+import { button, byId, inputById, say, tag } from "../ui/dom.js";
 import { micros, money, price } from "../ui/format.js";
 import { redraw } from "../ui/redraw.js";
 import { table } from "../ui/table.js";
@@ -16,8 +16,19 @@ export function startOwnPositions() {
   let cursor = "";
   let nextCursor = "";
 
-  /** @param {string} contract */
-  const close = (contract) => askToClose(/** @type {Position} */ (shown.get(contract)), () => poll.refresh());
+  const filter = inputById("own-account");
+
+  /** @param {Position} row */
+  const keyOf = ({ contract, account }) => (account ? `${contract} for ${account}` : contract);
+
+  /** @param {string} key */
+  function close(key) {
+    const position = /** @type {Position} */ (shown.get(key));
+    askToClose(position, () => poll.refresh(), position.account ? { account: position.account } : {});
+  }
+
+  /** @type {import("../ui/table.js").Column<Position>} */
+  const accountColumn = { title: "Account", style: "name", cell: (row) => row.account ?? "" };
 
   /** A row's button outlives a redraw, so it looks its position up here. @type {Map<string, Position>} */
   let shown = new Map();
@@ -32,29 +43,34 @@ export function startOwnPositions() {
     { title: "Venues", cell: venueParts },
     {
       title: "Action",
-      cell: ({ contract, byVenue }) => (Object.values(byVenue).some(Boolean) ? button("Close", () => close(contract), `Close ${contract}`) : ""),
+      cell: (row) => (Object.values(row.byVenue).some(Boolean) ? button("Close", () => close(keyOf(row)), `Close ${keyOf(row)}`) : ""),
     },
   ];
 
   const poll = new Poll({
     panels: [byId("own-positions")],
     everyMs: 1000,
-    load: () => get("/v1/positions", { cursor }),
+    load: () => get("/v1/positions", { cursor, ...(!filter.hidden && filter.value && { account: filter.value }) }),
     show: (/** @type {{positions: Position[], nextCursor: string | null, retired: {realized: string}}} */ page) => {
-      shown = new Map(page.positions.map((row) => [row.contract, row]));
+      shown = new Map(page.positions.map((row) => [keyOf(row), row]));
       nextCursor = page.nextCursor ?? "";
       byId("more-positions").hidden = !cursor && !nextCursor;
       say(byId("more-positions"), nextCursor ? "Next page" : "First page");
       say(byId("retired-total"), `Realized in retired contracts: ${money(page.retired.realized)}`);
-      const rows = page.positions.toSorted((a, b) => NATURAL.compare(a.contract, b.contract));
-      const list = table(columns, rows, "You have no positions.", (row) => row.contract);
-      if (rows.length > 0) list.append(totalOf(rows, columns, Boolean(cursor || nextCursor)));
+      const rows = page.positions.toSorted((a, b) => NATURAL.compare(a.account ?? "", b.account ?? "") || NATURAL.compare(a.contract, b.contract));
+      const all = filter.hidden ? columns : [accountColumn, ...columns];
+      const list = table(all, rows, filter.hidden ? "You have no positions." : "No positions.", keyOf);
+      if (rows.length > 0) list.append(totalOf(rows, all, Boolean(cursor || nextCursor)));
       redraw(byId("own-positions-body"), list);
     },
     neverAnswered: (why) => redraw(byId("own-positions-body"), tag("p.empty", `Not known: ${why}.`)),
   });
   byId("more-positions").addEventListener("click", () => {
     cursor = nextCursor;
+    poll.restart();
+  });
+  filter.addEventListener("input", () => {
+    cursor = "";
     poll.restart();
   });
   poll.restart();

@@ -437,4 +437,9 @@ public final class ApiClient {
                         + (url.contains("_") ? "; a host name cannot have '_'" : "")));
         return urls.stream().map(url -> url.replaceFirst("/$", "")).toList();
     }
+
+    /** One more parameter for a query that has begun, or nothing if the value is null. */
+    public static String andIfGiven(String name, @Nullable String value) {
+        return value == null ? "" : "&" + name + "=" + escape(value);
+    }
 }

@@ -24,13 +24,16 @@ public final class FillDownload {
      */
     public record Fetched(Path rows, String cursor) {}
 
-    public static Fetched ofSpan(ApiClient api, String path, @Nullable Instant from, @Nullable Instant to)
+    /** @param filters further parameters, each after an ampersand */
+    public static Fetched ofSpan(
+            ApiClient api, String path, @Nullable Instant from, @Nullable Instant to, String filters)
             throws IOException, InterruptedException {
-        return fetch(api, path + "?from=" + (from == null ? "" : from) + "&to=" + (to == null ? "" : to));
+        return fetch(api, path + "?from=" + (from == null ? "" : from) + "&to=" + (to == null ? "" : to) + filters);
     }
 
-    public static Fetched after(ApiClient api, String path, String cursor) throws IOException, InterruptedException {
-        return fetch(api, path + "?after=" + URLEncoder.encode(cursor, StandardCharsets.UTF_8));
+    public static Fetched after(ApiClient api, String path, String cursor, String filters)
+            throws IOException, InterruptedException {
+        return fetch(api, path + "?after=" + URLEncoder.encode(cursor, StandardCharsets.UTF_8) + filters);
     }
 
     private static Fetched fetch(ApiClient api, String query) throws IOException, InterruptedException {

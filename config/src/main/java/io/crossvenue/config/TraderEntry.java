@@ -27,7 +27,7 @@ public record TraderEntry(
             String name, @Nullable String role, @Nullable String keyHash, @Nullable LimitsEntry limits) {
         return new Trader(
                         name,
-                        role == null ? Role.TRADER : Values.choice("role", role, Role.OFFERED),
+                        role == null ? Role.TRADER : Values.choice("role", role, Role.class),
                         keyHash == null ? List.of() : List.of(Keys.checkedHash(keyHash)),
                         limits == null ? Limits.UNSET : limits.over(Limits.UNSET))
                 .checked();

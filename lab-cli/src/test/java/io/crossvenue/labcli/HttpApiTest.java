@@ -48,6 +48,7 @@ class HttpApiTest {
         for (String id : List.of(
                 "listOpenOrders",
                 "exportDeskFills",
+                "exportDeskSettlements",
                 "reportExecution",
                 "reportOwnExecution",
                 "getHealth",
@@ -237,6 +238,7 @@ class HttpApiTest {
         api.call(409, operator, "retireContract", "", "SNOW");
         api.call(200, trader, "listPositions", "");
         api.call(200, operator, "listBalances", "");
+        api.call(200, trader, "exportSettlements", "");
         api.call(404, operator, "checkLostFills", "", "ELSEWHERE-1", "venue=alder&symbol=C0&side=buy&size=0.5");
         api.call(
                 200,

@@ -33,7 +33,7 @@ public final class Codec {
             } else if (value instanceof Order order) {
                 return OrderFormat.pack(order, new ByteWriter(ORDER_BYTES)).toBytes();
             } else if (value instanceof LedgerState state) {
-                out = start(ORDER_BYTES / 2 * (1 + state.orders().size()));
+                out = start(SnapshotFormat.expectedBytes(state));
                 SnapshotFormat.write(out, state);
             } else {
                 return Cbor.encode(value);

@@ -3,6 +3,7 @@ package io.crossvenue.api.fix;
 import io.crossvenue.api.fix.report.PositionReports;
 import io.crossvenue.api.fix.request.ApplicationRequest;
 import io.crossvenue.core.desk.Desk;
+import io.crossvenue.core.order.Holders;
 import io.crossvenue.core.position.Valuation;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -20,6 +21,8 @@ record PositionRequest(SessionContext sessionContext, ApplicationRequest.Positio
             refuse("PosReqType(724) must be 0, and SubscriptionRequestType(263) 0 (snapshot)");
         } else if (symbol != null && !desk.knowsContract(symbol)) {
             refuse(desk.whyNoContract(symbol));
+        } else if (desk.isBroker(sessionContext.trader().name()) && request.account() == null) {
+            refuse("a broker's request must name one customer in Account(1); GET /v1/positions lists them all");
         } else {
             readAfter("", new ArrayList<>());
         }
@@ -32,7 +35,7 @@ record PositionRequest(SessionContext sessionContext, ApplicationRequest.Positio
                         () -> sessionContext
                                 .front()
                                 .positions(
-                                        sessionContext.trader().name(),
+                                        holder(),
                                         Objects.requireNonNullElse(request.symbol(), ""),
                                         contract,
                                         PAGE_SIZE),
@@ -66,11 +69,19 @@ record PositionRequest(SessionContext sessionContext, ApplicationRequest.Positio
         done.run();
     }
 
+    /** FIX requires an Account of every request, so only a broker's means anything. */
+    private String holder() {
+        String trader = sessionContext.trader().name();
+        return sessionContext.front().desk().isBroker(trader)
+                ? Holders.name(trader, Objects.requireNonNullElse(request.account(), ""))
+                : trader;
+    }
+
     private PositionReports reports() {
         return new PositionReports(
                 sessionContext.sink(),
                 request.origin(),
-                sessionContext.trader().name(),
+                holder(),
                 sessionContext.front().clockMicros());
     }
 }

@@ -69,8 +69,9 @@ final class AdjustmentCalls {
     }
 
     CompletableFuture<HttpAnswer> list(HttpCall call) {
-        Query query = call.query("trader", "contract", "cursor", "limit");
+        Query query = call.query("trader", "account", "contract", "cursor", "limit");
         String trader = query.text("trader");
+        String account = query.account();
         String contract = query.text("contract");
         Desk desk = editor.desk();
         // A misspelt name must not read as having no adjustments.
@@ -82,6 +83,7 @@ final class AdjustmentCalls {
         }
         Stream<Adjustment> matching = desk.adjustments().all().stream()
                 .filter(each -> trader.isEmpty() || trader.equals(each.trader()))
+                .filter(each -> account.isEmpty() || account.equals(each.account()))
                 .filter(each -> contract.isEmpty() || contract.equals(each.contract()));
         return call.offLoop(() -> HttpAnswer.ok(
                 NamedPage.of(matching, Adjustment::id, query.text("cursor"), query.limit(PAGE)),

@@ -13,7 +13,7 @@ import java.util.function.ToIntFunction;
  * of its shard that booked it, which is the same on every replica, so exports that share a cursor share no row.
  */
 final class BookedRows implements ExportRows {
-    private static final int CHARS_IN_MEMORY = 1 << 20;
+    private static final int BYTES_IN_MEMORY = 2 << 20;
     private static final int CHARS_AT_ONCE = 64 << 10;
 
     private final Cursor after;
@@ -21,7 +21,7 @@ final class BookedRows implements ExportRows {
     private final ToIntFunction<Order> shardOf;
 
     /** The last order that is met may hold the first row, so all are held back. */
-    private final BookingSorter sorter = new BookingSorter(CHARS_IN_MEMORY);
+    private final BookingSorter sorter = new BookingSorter(BYTES_IN_MEMORY);
 
     BookedRows(Cursor after, Cursor through, ToIntFunction<Order> shardOf) {
         this.after = after;

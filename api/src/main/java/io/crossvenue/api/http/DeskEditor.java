@@ -9,6 +9,7 @@ import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Revision;
 import io.crossvenue.core.desk.Shards;
+import io.crossvenue.core.desk.Trader;
 import io.crossvenue.router.front.Front;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -60,6 +61,15 @@ final class DeskEditor {
                     Contract old = basis.contract(contract.name());
                     return old == null || !old.listings().equals(contract.listings());
                 })
+                .toList());
+    }
+
+    /** Asks the shards about those of the traders who would become brokers, or cease to be. */
+    CompletableFuture<?> checkRoles(Desk basis, List<Trader> traders) {
+        return front.checkRoles(traders.stream()
+                .filter(trader ->
+                        basis.trader(trader.name()) != null && basis.isBroker(trader.name()) != trader.broker())
+                .map(Trader::name)
                 .toList());
     }
 

@@ -3,6 +3,7 @@ package io.crossvenue.api.http;
 import io.crossvenue.api.ApiThread;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.RefusalCode;
+import io.crossvenue.core.order.Order;
 import io.crossvenue.router.call.SpanStart;
 import io.crossvenue.router.front.Cursor;
 import io.crossvenue.router.front.Front;
@@ -12,6 +13,7 @@ import io.vertx.core.http.HttpServerResponse;
 import io.vertx.core.http.HttpVersion;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -40,6 +42,10 @@ final class FillExport {
     private final HttpServerResponse response;
     private final Query query;
     private final boolean wantsHeartbeat;
+
+    /** Empty for any. */
+    private final String account;
+
     private final Deque<Source> sources = new ArrayDeque<>();
     private final CompletableFuture<HttpAnswer> done = new CompletableFuture<>();
     private @Nullable Cursor nextAfter;
@@ -49,7 +55,7 @@ final class FillExport {
 
     private record Source(Cursor start, Function<Cursor, CompletableFuture<Front.Page>> page) {}
 
-    FillExport(ApiThread apiThread, HttpCall call) {
+    private FillExport(ApiThread apiThread, HttpCall call, String... parameters) {
         this.apiThread = apiThread;
         this.front = apiThread.front();
         this.call = call;
@@ -57,34 +63,52 @@ final class FillExport {
         Refusal.require(
                 call.request().version() != HttpVersion.HTTP_1_0,
                 "use HTTP/1.1: over HTTP/1.0 an export that was cut short would look whole");
-        this.query = call.query("from", "to", "after", "heartbeat");
+        this.query = call.query(parameters);
+        this.account = query.account();
         this.wantsHeartbeat = query.flag("heartbeat");
     }
 
-    CompletableFuture<HttpAnswer> ofTrader() {
-        return export(call.trader().name());
+    /** @param owner empty for the whole desk */
+    static CompletableFuture<HttpAnswer> fills(ApiThread apiThread, HttpCall call, String owner) {
+        return new FillExport(apiThread, call, "from", "to", "after", "account", "heartbeat").export(owner);
     }
 
-    CompletableFuture<HttpAnswer> ofDesk() {
-        return export("");
+    /** The same fills, added up into a statement. */
+    static CompletableFuture<HttpAnswer> statement(ApiThread apiThread, HttpCall call) {
+        return new FillExport(apiThread, call, "from", "to", "trader", "account", "heartbeat").statement();
+    }
+
+    /** @param owner empty for the whole desk */
+    static CompletableFuture<HttpAnswer> settlements(ApiThread apiThread, HttpCall call, String owner) {
+        return new FillExport(apiThread, call, "after", "account", "heartbeat").settlements(owner);
+    }
+
+    private CompletableFuture<HttpAnswer> settlements(String owner) {
+        if (!owner.isEmpty()) {
+            Accounts.requireHoldsPositions(call.trader(), account);
+        }
+        return export(SettlementRows.open(front, owner, account, Cursor.parse(query.text("after")))
+                .thenApply(rows -> {
+                    nextAfter = rows.end();
+                    sources.add(new Source(Cursor.START, at -> rows.page()));
+                    return rows;
+                }));
     }
 
     private CompletableFuture<HttpAnswer> export(String owner) {
         return export(query.has("after") ? afterCursor(owner) : ofSpan(owner));
     }
 
-    /** The same fills, added up into a statement. */
-    CompletableFuture<HttpAnswer> statement() {
-        call.query("from", "to", "heartbeat");
+    private CompletableFuture<HttpAnswer> statement() {
         long fromMicros = query.time("from", Long.MAX_VALUE);
         long toMicros = query.time("to", 0);
         Refusal.require(fromMicros < toMicros, "give both from and to, with from before to");
+        Accounts.holders(front.desk(), query); // Bad names are refused before the span is closed.
         return export(onceWhole(() -> StatementReader.Span.find(front, fromMicros, toMicros), 1)
                 .thenApply(span -> {
                     StatementRows rows = new StatementRows(front, span);
-                    front.desk()
-                            .traders()
-                            .forEach(trader -> sources.add(new Source(Cursor.START, at -> rows.page(trader.name()))));
+                    Accounts.holders(front.desk(), query)
+                            .forEach(holder -> sources.add(new Source(Cursor.START, at -> rows.page(holder))));
                     return rows;
                 }));
     }
@@ -109,7 +133,10 @@ final class FillExport {
             }
             return page;
         };
-        if (owner.isEmpty()) {
+        if (!account.isEmpty()) {
+            OrdersOfAccount orders = new OrdersOfAccount(front, owner, account);
+            sources.add(new Source(Cursor.START, at -> orders.page(at).thenApply(whole)));
+        } else if (owner.isEmpty()) {
             addOpenThenFinished(
                     owner,
                     new Source(
@@ -176,8 +203,8 @@ final class FillExport {
         sources.getFirst()
                 .page
                 .apply(from)
-                .thenCompose(page ->
-                        send(() -> rows.add(page.orders()), wantsHeartbeat).thenApply(any -> page))
+                .thenCompose(page -> send(() -> rows.add(ofAccount(page.orders())), wantsHeartbeat)
+                        .thenApply(any -> page))
                 .whenComplete((page, failure) -> {
                     if (response.closed() || readerGone) {
                         done.complete(HEAD);
@@ -189,6 +216,14 @@ final class FillExport {
                         fail(failure);
                     }
                 });
+    }
+
+    private List<Order> ofAccount(List<Order> orders) {
+        return account.isEmpty()
+                ? orders
+                : orders.stream()
+                        .filter(order -> account.equals(order.terms().options().account()))
+                        .toList();
     }
 
     private void proceed(ExportRows rows, @Nullable Cursor next) {

@@ -115,6 +115,11 @@ public final class FillRows {
                 child.settledByHand());
     }
 
+    /** Any text as a cell that is not the first of its row. */
+    static String cell(String text) {
+        return text.isEmpty() ? "" : CSVFormat.RFC4180.format(inert(text));
+    }
+
     /** Puts an apostrophe before what could start a formula. Names need none: they start with a letter or a digit. */
     private static String inert(String text) {
         return FORMULA.matcher(text).replaceAll("$1'");

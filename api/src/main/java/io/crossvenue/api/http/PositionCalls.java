@@ -16,6 +16,7 @@ import io.crossvenue.router.front.Front;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Reading positions and venues' cash, and an operator's close of a trader's position. */
@@ -29,32 +30,46 @@ final class PositionCalls {
         NAME
     }
 
-    private record Keyed(String key, Valuation row) {}
+    private record Keyed(String key, String account, Valuation row) {}
 
     PositionCalls(Front front) {
         this.front = front;
     }
 
     CompletableFuture<HttpAnswer> list(HttpCall call) {
-        Query query = call.query("contract", "cursor", "limit");
-        int limit = query.limit(PAGE);
-        return front.positions(call.trader().name(), contract(query), NamedPage.keyIn(query.text("cursor")), limit + 1)
-                .thenCompose(found -> answer(call, query, found, Sort.NAME, (out, row) -> {
-                    PositionJson.figures(out, Grouping.CONTRACT, row);
-                    out.number("version", found.streamCursor().positions().get(front.shardOf(row.name())));
-                }));
+        Query query = call.query("account", "contract", "cursor", "limit");
+        String account = query.account();
+        String holder = Accounts.holder(call.trader(), account);
+        return front.positions(holder, contract(query), NamedPage.keyIn(query.text("cursor")), query.limit(PAGE) + 1)
+                .thenCompose(found -> answer(
+                        call,
+                        query,
+                        found,
+                        () -> Stream.concat(
+                                found.rows().stream().map(row -> new Keyed(key(row, Sort.NAME), account, row)),
+                                found.customers().stream()
+                                        .map(row -> new Keyed(row.key(), row.account(), row.figures()))),
+                        (out, keyed) -> {
+                            PositionJson.figures(out, Grouping.CONTRACT, keyed.row);
+                            out.number(
+                                            "version",
+                                            found.streamCursor().positions().get(front.shardOf(keyed.row.name())))
+                                    .textIfAny("account", keyed.account);
+                        }));
     }
 
     CompletableFuture<HttpAnswer> sum(HttpCall call) {
-        Query query = call.query("by", "trader", "contract", "sort", "cursor", "limit");
+        Query query = call.query("by", "trader", "account", "contract", "sort", "cursor", "limit");
         Grouping by = query.has("by") ? Words.choice("by", query.text("by"), Grouping.class) : Grouping.CONTRACT;
         Sort sort = query.has("sort") ? Words.choice("sort", query.text("sort"), Sort.class) : Sort.EXPOSURE;
-        String trader = query.text("trader");
-        if (!trader.isEmpty()) {
-            DeskEditor.known("trader", trader, front.desk()::trader);
-        }
-        return front.sumPositions(by, trader, contract(query))
-                .thenCompose(found -> answer(call, query, found, sort, (out, row) -> PositionJson.sum(out, by, row)));
+        return front.sumPositions(by, Accounts.holder(front.desk(), query), contract(query))
+                .thenCompose(found -> answer(
+                        call,
+                        query,
+                        found,
+                        () -> Grouping.join(found.rows().stream()).stream()
+                                .map(row -> new Keyed(key(row, sort), "", row)),
+                        (out, keyed) -> PositionJson.sum(out, by, keyed.row)));
     }
 
     CompletableFuture<HttpAnswer> closeFor(HttpCall call) {
@@ -91,15 +106,17 @@ final class PositionCalls {
     }
 
     private static CompletableFuture<HttpAnswer> answer(
-            HttpCall call, Query query, Front.PositionPage found, Sort sort, JsonOut.Shape<Valuation> shape) {
+            HttpCall call,
+            Query query,
+            Front.PositionPage found,
+            Supplier<Stream<Keyed>> rows,
+            JsonOut.Shape<Keyed> shape) {
         String cursor = query.text("cursor");
         int limit = query.limit(PAGE);
         return call.offLoop(() -> {
-            Stream<Keyed> sorted = Grouping.join(found.rows().stream()).stream()
-                    .map(row -> new Keyed(key(row, sort), row))
-                    .sorted(Comparator.comparing(Keyed::key));
+            Stream<Keyed> sorted = rows.get().sorted(Comparator.comparing(Keyed::key));
             return HttpAnswer.ok(NamedPage.of(sorted, Keyed::key, cursor, limit), (out, page) -> {
-                page.write(out, "positions", (each, keyed) -> shape.write(each, keyed.row));
+                page.write(out, "positions", shape);
                 PositionJson.rest(out, found);
             });
         });

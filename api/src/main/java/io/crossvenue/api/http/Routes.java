@@ -148,7 +148,7 @@ final class Routes {
                         Access.OPERATOR,
                         capacity.operatorExports(),
                         0,
-                        call -> new FillExport(apiThread, call).statement()));
+                        call -> FillExport.statement(apiThread, call)));
         operator(GET, "/balances", "listBalances", positions::balances);
         add(
                 GET,
@@ -158,7 +158,7 @@ final class Routes {
                         Access.TRADER,
                         capacity.exports(),
                         0,
-                        call -> new FillExport(apiThread, call).ofTrader()));
+                        call -> FillExport.fills(apiThread, call, call.trader().name())));
         add(
                 GET,
                 "/v1/admin/fills",
@@ -167,7 +167,26 @@ final class Routes {
                         Access.OPERATOR,
                         capacity.operatorExports(),
                         0,
-                        call -> new FillExport(apiThread, call).ofDesk()));
+                        call -> FillExport.fills(apiThread, call, "")));
+        add(
+                GET,
+                "/v1/settlements",
+                new Operation(
+                        "exportSettlements",
+                        Access.TRADER,
+                        capacity.exports(),
+                        0,
+                        call -> FillExport.settlements(
+                                apiThread, call, call.trader().name())));
+        add(
+                GET,
+                "/v1/admin/settlements",
+                new Operation(
+                        "exportDeskSettlements",
+                        Access.OPERATOR,
+                        capacity.operatorExports(),
+                        0,
+                        call -> FillExport.settlements(apiThread, call, "")));
         operator(GET, "/orders", "listOpenOrders", lists::listOfDesk);
         add(
                 GET,

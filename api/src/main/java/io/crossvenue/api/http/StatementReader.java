@@ -1,29 +1,51 @@
 package io.crossvenue.api.http;
 
+import io.crossvenue.core.order.Holders;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.RemovedTrades;
+import io.crossvenue.core.position.CustomerStakes;
 import io.crossvenue.core.position.Stakes;
 import io.crossvenue.core.position.Statement;
 import io.crossvenue.router.call.SpanStart;
 import io.crossvenue.router.front.Cursor;
 import io.crossvenue.router.front.Front;
+import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the orders for one trader's statement: the open ones, and then those that have finished since the span's first trade.
+ * Finds the orders for one holder's statement, and its customers': the open ones, and then those that have finished since the span's first trade.
  *
  * <p>Call {@link #page} on the front's thread and pass its orders to {@link #add} on any thread, until a page has no successor.
  */
 public final class StatementReader {
     private static final int PAGE = 250;
 
-    private final String trader;
+    /** A broker has many more orders, and small ones. */
+    private static final int BROKERS_PAGE = 1_000;
+
+    private final Front front;
+    private final String holder;
+
+    /** Null unless it has customers. */
+    private final @Nullable CustomerRows customers;
+
+    /** The shards whose customers' stakes have yet to be read, the first from after {@link #lastAccount}. */
+    private final Deque<Integer> unreadStakes = new ArrayDeque<>();
+
+    private String lastAccount = "";
+    private @Nullable CustomerStakes fetchedStakes;
+    private boolean ownRowsTaken;
+
     private final ToIntFunction<Order> shardOf;
     private final SpanStart start;
     private final Statement statement;
@@ -64,38 +86,65 @@ public final class StatementReader {
         }
     }
 
-    private StatementReader(Front front, String trader, Span span, List<Stakes> stakes) {
-
-        this.trader = trader;
+    private StatementReader(Front front, String holder, Span span, List<Stakes> stakes) {
+        this.front = front;
+        this.holder = holder;
+        String trader = Holders.trader(holder);
+        IntStream.range(0, stakes.size())
+                .filter(shard -> stakes.get(shard).anyCustomers())
+                .forEach(unreadStakes::add);
+        customers = unreadStakes.isEmpty() ? null : new CustomerRows(span);
+        int page = customers == null ? PAGE : BROKERS_PAGE;
         shardOf = front::shardOf;
         start = new SpanStart(span.fromMicros);
         statement = new Statement(span.fromMicros, span.toMicros, stakes, shardOf);
-        allOrders = new OrderList(at -> front.orders(trader, false, at, PAGE), Cursor.START, null);
-        if (span.upgraded) {
+        allOrders = new OrderList(
+                Holders.isCustomer(holder)
+                        ? new OrdersOfAccount(front, trader, Holders.account(holder))::page
+                        : at -> front.orders(trader, false, at, page),
+                Cursor.START,
+                null);
+        if (span.upgraded || Holders.isCustomer(holder)) {
             readAll();
-        } else if (stakes.stream().anyMatch(shard -> !shard.all().isEmpty())) {
+        } else if (customers != null
+                || stakes.stream().anyMatch(shard -> !shard.all().isEmpty())) {
             List<Long> after = new ArrayList<>(Collections.nCopies(stakes.size(), 0L));
             span.firsts.forEach(first -> after.set(shardOf.applyAsInt(first), first.version() - 1));
             // An open order that finishes meanwhile is then still ahead, among the finished.
             list = new OrderList(
-                    at -> front.orders(trader, true, at, PAGE),
+                    at -> front.orders(trader, true, at, page),
                     Cursor.START,
-                    new OrderList(at -> front.finishedOrders(trader, at, PAGE, false), new Cursor(after), null));
+                    new OrderList(at -> front.finishedOrders(trader, at, page, false), new Cursor(after), null));
         }
     }
 
-    public static CompletableFuture<StatementReader> open(Front front, String trader, Span span) {
-        return front.stakes(trader, span.fromMicros)
-                .thenApply(stakes -> new StatementReader(front, trader, span, stakes));
+    public static CompletableFuture<StatementReader> open(Front front, String holder, Span span) {
+        return front.stakes(holder, span.fromMicros)
+                .thenApply(stakes -> new StatementReader(front, holder, span, stakes));
     }
 
-    String trader() {
-        return trader;
+    boolean hasCustomers() {
+        return customers != null;
     }
 
     /** The next orders. After a failure it asks for the same ones again. */
     public CompletableFuture<Front.Page> page() {
 
+        if (!unreadStakes.isEmpty()) {
+            return front.customerStakes(unreadStakes.getFirst(), holder, lastAccount, start.fromMicros())
+                    .thenApply(page -> {
+                        fetchedStakes = page;
+                        lastAccount = page.more()
+                                ? page.accounts()
+                                        .get(page.accounts().size() - 1)
+                                        .account()
+                                : "";
+                        if (!page.more()) {
+                            unreadStakes.removeFirst();
+                        }
+                        return new Front.Page(List.of(), Cursor.START);
+                    });
+        }
         if (list == null && !readsAll && statement.needsOlderOrders()) {
             readAll();
         }
@@ -112,17 +161,40 @@ public final class StatementReader {
         });
     }
 
-    public void add(List<Order> orders) {
+    public void add(List<Order> orders) throws IOException {
+        if (customers != null && fetchedStakes != null) {
+            customers.add(fetchedStakes);
+            fetchedStakes = null;
+        }
         for (Order order : orders) {
-            if (met.add(shardOf.applyAsInt(order), order.number())) {
+            boolean isNew = met.add(shardOf.applyAsInt(order), order.number());
+            boolean own = order.holder().equals(holder);
+            if (own && isNew) {
                 statement.add(order);
-            } else {
+            } else if (own) {
                 statement.addAgain(order);
+            } else if (customers != null) {
+                customers.add(order, isNew);
             }
         }
     }
 
-    public List<List<String>> rows() {
+    /** After the last page: gives the next rows, each with its account. Returns false once it has given the last. */
+    public boolean takeRows(BiConsumer<String, List<String>> into) throws IOException {
+        if (!ownRowsTaken) {
+            rows().forEach(cells -> into.accept(Holders.account(holder), cells));
+            ownRowsTaken = true;
+        }
+        return customers != null && customers.take(into);
+    }
+
+    public void close() throws IOException {
+        if (customers != null) {
+            customers.close();
+        }
+    }
+
+    private List<List<String>> rows() {
         if (readsAll) {
             statement.hasHeardAllAfter(Math.max(removed.bookedMicros(), removed.untimedMicros()));
         }

@@ -1,34 +1,49 @@
 package io.crossvenue.api.http;
 
+import io.crossvenue.core.order.Holders;
 import io.crossvenue.core.order.Order;
+import io.crossvenue.router.front.Cursor;
 import io.crossvenue.router.front.Front;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
-/** A statement as CSV. It reads one trader at a time: first the stakes, and then the orders whose trades they count. */
+/** A statement as CSV. It reads one holder at a time: first the stakes, and then the orders whose trades they count. */
 final class StatementRows implements ExportRows {
+    private static final Front.Page BETWEEN = new Front.Page(List.of(), Cursor.START);
+    private static final Front.Page LAST = new Front.Page(List.of(), null);
+
     private final Front front;
     private final StatementReader.Span span;
 
-    /** The traders whose rows have yet to be sent. The last is still being read. */
-    private final Deque<StatementReader> unsent = new ArrayDeque<>();
+    /** Null once its rows have all been given. */
+    private @Nullable StatementReader reader;
+
+    private String holder = "";
+    private boolean read;
 
     StatementRows(Front front, StatementReader.Span span) {
         this.front = front;
         this.span = span;
     }
 
-    /** The next page of the trader's orders. One that failed may be asked for again. */
-    CompletableFuture<Front.Page> page(String trader) {
-        if (!unsent.isEmpty() && unsent.getLast().trader().equals(trader)) {
-            return unsent.getLast().page();
+    /** The holder's next orders. Empty pages follow for as long as rows are left to give. One that failed may be asked for again. */
+    CompletableFuture<Front.Page> page(String wanted) {
+        StatementReader current = reader;
+        if (!wanted.equals(holder)) {
+            return StatementReader.open(front, wanted, span).thenCompose(opened -> {
+                holder = wanted;
+                reader = opened;
+                read = false;
+                return page(wanted);
+            });
+        } else if (current == null || read) {
+            return CompletableFuture.completedFuture(current == null ? LAST : BETWEEN);
         }
-        return StatementReader.open(front, trader, span).thenCompose(reader -> {
-            unsent.add(reader);
-            return reader.page();
+        return current.page().thenApply(page -> {
+            read = page.next() == null;
+            return read && current.hasCustomers() ? BETWEEN : page;
         });
     }
 
@@ -39,25 +54,36 @@ final class StatementRows implements ExportRows {
 
     @Override
     public String header() {
-        return "trader,contract,venue,opening,trades,bought,sold,fees,payouts,cash,closing,cost,profit\r\n";
+        return "trader,contract,venue,opening,trades,bought,sold,fees,payouts,cash,closing,cost,profit,account\r\n";
     }
 
     @Override
-    public String add(List<Order> orders) {
-        unsent.getLast().add(orders);
-        return unsent.size() > 1 ? take() : "";
+    public String add(List<Order> orders) throws IOException {
+        StatementReader current = reader;
+        if (current == null) {
+            return "";
+        }
+        current.add(orders);
+        StringBuilder rows = new StringBuilder();
+        String trader = Holders.trader(holder);
+        // Names and numbers need no quotes.
+        if (read
+                && !current.takeRows((account, cells) -> rows.append(trader)
+                        .append(',')
+                        .append(String.join(",", cells))
+                        .append(',')
+                        .append(FillRows.cell(account))
+                        .append("\r\n"))) {
+            close();
+        }
+        return rows.toString();
     }
 
     @Override
-    public String takeHeld() {
-        return unsent.isEmpty() ? "" : take();
-    }
-
-    /** Names and numbers need no quotes. */
-    private String take() {
-        StatementReader reader = unsent.remove();
-        return reader.rows().stream()
-                .map(cells -> reader.trader() + "," + String.join(",", cells) + "\r\n")
-                .collect(Collectors.joining());
+    public void close() throws IOException {
+        if (reader != null) {
+            reader.close();
+            reader = null;
+        }
     }
 }

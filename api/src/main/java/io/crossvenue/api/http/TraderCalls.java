@@ -51,12 +51,15 @@ final class TraderCalls {
                 ? new Trader(call.path("trader"), Role.TRADER, List.of(), Limits.UNSET)
                 : old.withKeyHashes(List.of());
         if (body.has("role")) {
-            trader = trader.with(Words.choice("role", body.text("role"), Role.OFFERED));
+            trader = trader.with(Words.choice("role", body.text("role"), Role.class));
         }
         if (body.has("payForSpeed")) {
             trader = trader.withPayForSpeed(body.limit("payForSpeed"));
         }
-        return editor.amend(call, editor.desk(), new DeskChange.PutTraders(List.of(trader)))
+        Desk basis = editor.desk();
+        List<Trader> rows = List.of(trader);
+        return editor.checkRoles(basis, rows)
+                .thenCompose(fit -> editor.amend(call, basis, new DeskChange.PutTraders(rows)))
                 .thenApply(desk -> answer(call, desk));
     }
 
@@ -68,7 +71,7 @@ final class TraderCalls {
                         csv -> DeskCsv.traders(csv, desk),
                         TraderCalls::unchanged,
                         changed -> List.of(ownLast(operator, changed)),
-                        CompletableFuture::completedFuture);
+                        changed -> editor.checkRoles(desk, changed));
     }
 
     /** No step is saved after one that takes the operator's own key or role. */

@@ -17,7 +17,10 @@ import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.plan.MergedBook;
 import io.crossvenue.core.plan.Quote;
+import io.crossvenue.core.position.CustomerStakes;
 import io.crossvenue.core.position.Grouping;
+import io.crossvenue.core.position.SettlementMark;
+import io.crossvenue.core.position.Settlements;
 import io.crossvenue.core.position.Stakes;
 import io.crossvenue.router.call.Call;
 import io.crossvenue.router.call.Notice;
@@ -174,5 +177,27 @@ abstract class FixOnlyFront implements Front {
     @Override
     public CompletableFuture<CancelledById> cancelOrBar(OrderKey key) {
         throw new AssertionError("only tests of a cluster cancel by id");
+    }
+
+    @Override
+    public CompletableFuture<CustomerStakes> customerStakes(
+            int shard, String broker, String afterAccount, long sinceMicros) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<List<Settlements.Run>> settlementsAt(List<SettlementMark> places) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<Settlements.Run> settlements(
+            int shard, String trader, String account, SettlementMark after, long throughNumber) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<?> checkRoles(List<String> traders) {
+        throw new UnsupportedOperationException();
     }
 }

@@ -37,11 +37,11 @@ class BadInputTest {
     }
 
     @Test
-    void onlyAnOfferedRoleCanBeGiven() throws IOException {
+    void onlyAKnownRoleCanBeGiven() throws IOException {
         assertProblem(
-                SERVER.call("PUT", "/v1/admin/traders/bob", ScriptedFront.OPERATOR, "{\"role\":\"broker\"}"),
+                SERVER.call("PUT", "/v1/admin/traders/bob", ScriptedFront.OPERATOR, "{\"role\":\"boss\"}"),
                 400,
-                "role must be one of trader, operator, auditor, not");
+                "role must be one of trader, operator, auditor, broker, not");
     }
 
     @Test

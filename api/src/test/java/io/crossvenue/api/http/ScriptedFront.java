@@ -45,7 +45,10 @@ import io.crossvenue.core.order.TokenRange;
 import io.crossvenue.core.order.Trimmed;
 import io.crossvenue.core.plan.MergedBook;
 import io.crossvenue.core.plan.Quote;
+import io.crossvenue.core.position.CustomerStakes;
 import io.crossvenue.core.position.Grouping;
+import io.crossvenue.core.position.SettlementMark;
+import io.crossvenue.core.position.Settlements;
 import io.crossvenue.core.position.Stakes;
 import io.crossvenue.core.session.FixSession;
 import io.crossvenue.core.session.SessionEpoch;
@@ -467,5 +470,27 @@ final class ScriptedFront implements Front {
     @Override
     public CompletableFuture<Map<String, VenueFunds.Balance>> balances() {
         return refuse(Refusal.Kind.UNAVAILABLE);
+    }
+
+    @Override
+    public CompletableFuture<CustomerStakes> customerStakes(
+            int shard, String broker, String afterAccount, long sinceMicros) {
+        return refuse(Refusal.Kind.UNAVAILABLE);
+    }
+
+    @Override
+    public CompletableFuture<List<Settlements.Run>> settlementsAt(List<SettlementMark> places) {
+        return refuse(Refusal.Kind.UNAVAILABLE);
+    }
+
+    @Override
+    public CompletableFuture<Settlements.Run> settlements(
+            int shard, String trader, String account, SettlementMark after, long throughNumber) {
+        return refuse(Refusal.Kind.UNAVAILABLE);
+    }
+
+    @Override
+    public CompletableFuture<?> checkRoles(List<String> traders) {
+        return CompletableFuture.completedFuture(traders);
     }
 }

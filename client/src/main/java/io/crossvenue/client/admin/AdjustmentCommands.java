@@ -13,7 +13,7 @@ import picocli.CommandLine.Parameters;
 /** Repairing positions by hand. */
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class AdjustmentCommands {
-    private static final String COLUMNS = "id trader contract venue size price fee by at note";
+    private static final String COLUMNS = "id trader contract venue size price fee by at note account";
 
     private AdjustmentCommands() {}
 
@@ -42,6 +42,10 @@ final class AdjustmentCommands {
                 description = "Your name for it. A repeat with the same id books nothing.")
         String id;
 
+        @Option(names = "--account", description = "The customer. A broker's adjustment needs it.")
+        @Nullable
+        String account;
+
         @Option(names = "--fee", paramLabel = "DOLLARS", description = "For the whole size. Default: 0.")
         @Nullable
         String fee;
@@ -59,6 +63,7 @@ final class AdjustmentCommands {
         protected void run(ApiClient api) throws IOException, InterruptedException {
             JsonNode adjustment = body().put("id", id)
                     .put("trader", trader)
+                    .put("account", account)
                     .put("contract", contract)
                     .put("venue", venue)
                     .put("size", size)
@@ -88,6 +93,10 @@ final class AdjustmentCommands {
         @Option(names = "--trader", description = "Only this trader's.")
         String trader = "";
 
+        @Option(names = "--account", description = "Only this customer's.")
+        @Nullable
+        String account;
+
         @Option(names = "--contract", description = "Only those in this contract.")
         String contract = "";
 
@@ -98,7 +107,8 @@ final class AdjustmentCommands {
         protected void run(ApiClient api) throws IOException, InterruptedException {
             show(
                     api.get(admin("adjustments") + "?limit=1000&trader=" + ApiClient.escape(trader) + "&contract="
-                            + ApiClient.escape(contract) + "&cursor=" + ApiClient.escape(cursor)),
+                            + ApiClient.escape(contract) + "&cursor=" + ApiClient.escape(cursor)
+                            + ApiClient.andIfGiven("account", account)),
                     (out, page) -> out.table(page.path("adjustments"), COLUMNS).nextPage(page));
         }
     }

@@ -3,6 +3,7 @@ package io.crossvenue.client.admin;
 import io.crossvenue.client.ApiClient;
 import io.crossvenue.client.trade.PositionsCommand;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -15,6 +16,10 @@ final class DeskPositionsCommand extends OperatorCommand {
     @Option(names = "--trader", description = "Only this trader's.")
     String trader = "";
 
+    @Option(names = "--account", description = "Only this customer's, of a broker.")
+    @Nullable
+    String account;
+
     @Option(names = "--contract", description = "Only those in this contract.")
     String contract = "";
 
@@ -25,7 +30,8 @@ final class DeskPositionsCommand extends OperatorCommand {
     protected void run(ApiClient api) throws IOException, InterruptedException {
         show(
                 api.get(admin("positions") + "?by=" + ApiClient.escape(by) + "&trader=" + ApiClient.escape(trader)
-                        + "&contract=" + ApiClient.escape(contract) + "&cursor=" + ApiClient.escape(cursor)),
+                        + "&contract=" + ApiClient.escape(contract) + "&cursor=" + ApiClient.escape(cursor)
+                        + ApiClient.andIfGiven("account", account)),
                 (out, page) -> PositionsCommand.print(
                         out, page, by + " exposure size unrealized realized fees cash unmarked? uncosted? venues"));
     }

@@ -121,7 +121,7 @@ final class ReconcileCommand extends OperatorCommand {
     }
 
     private static Path export(ApiClient api, @Nullable Instant from) throws IOException, InterruptedException {
-        return FillDownload.ofSpan(api, admin("fills"), from, null).rows();
+        return FillDownload.ofSpan(api, admin("fills"), from, null, "").rows();
     }
 
     private void book(String trader, MissingFills missing, ObjectNode report) throws IOException, InterruptedException {

@@ -8,6 +8,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalTime;
 import java.time.ZoneId;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -16,7 +17,7 @@ import picocli.CommandLine.Option;
 @Command(
         name = "statement",
         description =
-                "Write a day's positions, trades, fees, payouts and profit as CSV, by trader, contract and venue.")
+                "Write a day's positions, trades, fees, payouts and profit as CSV, by trader, account, contract and venue.")
 final class StatementCommand extends OperatorCommand {
     @Option(
             names = "--date",
@@ -34,11 +35,24 @@ final class StatementCommand extends OperatorCommand {
     @Option(names = "--zone", description = "Such as America/New_York. Default: UTC.")
     ZoneId zone = ZoneId.of("UTC");
 
+    @Option(names = "--trader", description = "Only this trader's rows.")
+    @Nullable
+    String trader;
+
+    @Option(names = "--account", description = "Only this customer's rows, of a broker.")
+    @Nullable
+    String account;
+
     @Override
     protected void run(ApiClient api) throws IOException, InterruptedException {
         Refusal.require(!json, "statement writes CSV");
         LocalDate last = cutOff.equals(LocalTime.MIDNIGHT) ? date.plusDays(1) : date;
-        printFile(FillDownload.ofSpan(api, admin("statement"), cutOffOn(last.minusDays(1)), cutOffOn(last))
+        printFile(FillDownload.ofSpan(
+                        api,
+                        admin("statement"),
+                        cutOffOn(last.minusDays(1)),
+                        cutOffOn(last),
+                        ApiClient.andIfGiven("trader", trader) + ApiClient.andIfGiven("account", account))
                 .rows());
     }
 

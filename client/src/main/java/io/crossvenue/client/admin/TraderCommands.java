@@ -44,7 +44,7 @@ final class TraderCommands {
 
         @Option(
                 names = "--role",
-                paramLabel = "trader|operator|auditor",
+                paramLabel = "trader|broker|operator|auditor",
                 description = "Default: as it is, or trader for someone new.")
         @Nullable
         String role;

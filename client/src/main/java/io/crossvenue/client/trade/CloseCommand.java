@@ -39,6 +39,10 @@ public final class CloseCommand extends OrderCommands.Waiting {
     @Nullable
     String trader;
 
+    @Option(names = "--account", description = "The customer whose position it is. A broker's close needs it.")
+    @Nullable
+    String account;
+
     @Override
     protected boolean needsOperator() {
         return trader != null;
@@ -47,13 +51,16 @@ public final class CloseCommand extends OrderCommands.Waiting {
     @Override
     protected void run(ApiClient api) throws IOException, InterruptedException {
         Refusal.require(!contract.isEmpty() && !"".equals(trader), "a name is empty");
+        TradersLimits limits = new TradersLimits(api, trader);
+        Refusal.require(
+                account != null || !limits.isBroker(),
+                "a broker's positions are its customers', so name one with --account");
         Map<String, BigDecimal> parts = parts(api);
         if (parts.isEmpty()) {
             err().println("crossvenue: nothing is held in " + contract);
         }
         // Opposite parts take turns, and each turn depends on what the last one filled.
         noWait &= !areOpposite(parts);
-        TradersLimits limits = new TradersLimits(api, trader);
         Orders orders = new Orders(api);
         unwind(new CloseLeg(orders, false, parts, limits, limit), new CloseLeg(orders, true, parts, limits, limit));
         Map<String, BigDecimal> left = noWait ? Map.of() : parts(api);
@@ -93,7 +100,10 @@ public final class CloseCommand extends OrderCommands.Waiting {
 
     private String advice(Map<String, BigDecimal> left) {
         String withPrice = "see 'book %s', and give a price: close %<s LIMIT%s"
-                .formatted(contract, trader == null ? "" : " --trader " + trader);
+                .formatted(
+                        contract,
+                        (trader == null ? "" : " --trader " + trader)
+                                + (account == null ? "" : " --account " + account));
         return areOpposite(left)
                 ? "Run this again once both parts can trade. To close one part alone, " + withPrice
                 : "To close that, " + withPrice;
@@ -120,6 +130,7 @@ public final class CloseCommand extends OrderCommands.Waiting {
                     .put("limit", price)
                     .put("timeInForce", "ioc")
                     .put("reduceOnly", true)
+                    .put("account", account)
                     .put("enterBy", api.now().plus(OrderCommands.ENTER_WITHIN).toString());
             String path =
                     trader == null ? OrderCommands.ORDERS : "/v1/admin/traders/" + ApiClient.escape(trader) + "/orders";
@@ -144,8 +155,9 @@ public final class CloseCommand extends OrderCommands.Waiting {
     private Map<String, BigDecimal> parts(ApiClient api) throws IOException, InterruptedException {
         String path =
                 trader == null ? "/v1/positions?" : "/v1/admin/positions?trader=" + ApiClient.escape(trader) + "&";
-        JsonNode position =
-                api.get(path + "contract=" + ApiClient.escape(contract)).at("/positions/0");
+        JsonNode position = api.get(
+                        path + "contract=" + ApiClient.escape(contract) + ApiClient.andIfGiven("account", account))
+                .at("/positions/0");
         if (position.has("carried")) {
             throw new IllegalStateException(
                     "the position is from before the upgrade, and has no venue until an operator gives it one with 'admin adjust --carried'");

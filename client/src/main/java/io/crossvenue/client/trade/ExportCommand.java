@@ -22,7 +22,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Saves fills as CSV. Nothing is written until the whole export has arrived. */
-@Command(name = "export", description = "Export fills as CSV: yours, or with --desk everyone's.")
+@Command(name = "export", description = "Export fills or payouts as CSV: yours, or with --desk everyone's.")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class ExportCommand extends ApiCommand {
     @Mixin
@@ -30,6 +30,13 @@ public final class ExportCommand extends ApiCommand {
 
     @Option(names = "--desk", description = "Everyone's fills. It needs an auditor's or an operator's key.")
     boolean desk;
+
+    @Option(names = "--settlements", description = "What results have paid, in place of fills.")
+    boolean settlements;
+
+    @Option(names = "--account", description = "Only this account's.")
+    @Nullable
+    String account;
 
     @Option(names = "--out", paramLabel = "FILE", description = "Replaces this file. Default: standard output.")
     @Nullable
@@ -59,13 +66,18 @@ public final class ExportCommand extends ApiCommand {
     @Override
     protected void run(ApiClient api) throws IOException, InterruptedException {
         Refusal.require(!json, "export writes CSV; for JSON, use 'list --json'");
-        String path = desk ? "/v1/admin/fills" : "/v1/fills";
-        if (after == null && cursorFile == null) {
-            save(FillDownload.ofSpan(api, path, range.from, range.to).rows());
+        String path = (desk ? "/v1/admin/" : "/v1/") + (settlements ? "settlements" : "fills");
+        String filters = ApiClient.andIfGiven("account", account);
+        if (after == null && cursorFile == null && !settlements) {
+            save(FillDownload.ofSpan(api, path, range.from, range.to, filters).rows());
             return;
         }
-        Refusal.require(range.from == null && range.to == null, "give either a cursor, or --from and --to");
-        FillDownload.Fetched fetched = FillDownload.after(api, path, lastCursor());
+        Refusal.require(
+                range.from == null && range.to == null,
+                settlements
+                        ? "settlements go by a cursor, and take no --from or --to"
+                        : "give either a cursor, or --from and --to");
+        FillDownload.Fetched fetched = FillDownload.after(api, path, lastCursor(), filters);
         save(fetched.rows());
         if (cursorFile == null) {
             err().println("The next export takes --after " + fetched.cursor());

@@ -72,7 +72,9 @@ final class OrderArguments {
     @Option(names = "--reduce-only", description = "Only close what you hold, on the venues where you hold it.")
     boolean reduceOnly;
 
-    @Option(names = "--account", paramLabel = "LABEL", description = "A label that returns on every report and export.")
+    @Option(
+            names = "--account",
+            description = "A broker's customer, or another trader's label. It returns on every report and export.")
     @Nullable
     String account;
 

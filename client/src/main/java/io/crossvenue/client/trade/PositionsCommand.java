@@ -7,6 +7,7 @@ import io.crossvenue.client.ApiClient;
 import io.crossvenue.client.ApiCommand;
 import io.crossvenue.client.Printer;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -17,17 +18,23 @@ public final class PositionsCommand extends ApiCommand {
     @Parameters(arity = "0..1", paramLabel = "CONTRACT", description = "Only this one.")
     String contract = "";
 
+    @Option(names = "--account", description = "For a broker: only this customer's.")
+    @Nullable
+    String account;
+
     @Option(names = "--cursor", description = "Go on from an earlier page.")
     String cursor = "";
 
     @Override
     protected void run(ApiClient api) throws IOException, InterruptedException {
         show(
-                api.get("/v1/positions?contract=" + ApiClient.escape(contract) + "&cursor=" + ApiClient.escape(cursor)),
+                api.get("/v1/positions?contract=" + ApiClient.escape(contract) + "&cursor=" + ApiClient.escape(cursor)
+                        + ApiClient.andIfGiven("account", account)),
                 (out, page) -> print(
                         out,
                         page,
-                        "contract size averageCost mark unrealized realized fees cash openBuy openSell venues"));
+                        (page.path("positions").findValue("account") == null ? "" : "account ")
+                                + "contract size averageCost mark unrealized realized fees cash openBuy openSell venues"));
     }
 
     /** The column {@code venues} says where each position is held. */

@@ -1,21 +1,42 @@
 package io.crossvenue.client.trade;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import io.crossvenue.client.ApiClient;
 import io.crossvenue.config.LimitsEntry;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The risk limits that are in force for one trader. */
+/** The risk limits that are in force for one trader, and whether it is a broker. */
 final class TradersLimits {
-    private final List<JsonNode> levels;
+    private final JsonNode row;
+
+    /** The trader's own limits come before the desk's. */
+    private final List<JsonNode> levels = new ArrayList<>();
 
     /** @param trader null for the caller */
     TradersLimits(ApiClient api, @Nullable String trader) throws IOException, InterruptedException {
-        levels = limits(api, trader).toList();
+        row = trader == null
+                ? api.get("/v1/me")
+                : api.get("/v1/admin/traders")
+                        .path("traders")
+                        .valueStream()
+                        .filter(each -> each.path("name").asText().equals(trader))
+                        .findFirst()
+                        .orElse(MissingNode.getInstance());
+        if (row.has("limits")) {
+            levels.add(row.path("limits"));
+        }
+        if (trader != null) {
+            levels.add(api.get("/v1/admin/limits"));
+        }
+    }
+
+    boolean isBroker() {
+        return row.path("role").asText().equals("broker");
     }
 
     /** The limit that the API calls so, or 0 if there is none. */
@@ -26,20 +47,5 @@ final class TradersLimits {
                 .map(BigDecimal::new)
                 .findFirst()
                 .orElse(BigDecimal.ZERO);
-    }
-
-    /** The trader's own limits come before the desk's. */
-    private static Stream<JsonNode> limits(ApiClient api, @Nullable String trader)
-            throws IOException, InterruptedException {
-        if (trader == null) {
-            return Stream.of(api.get("/v1/me").path("limits"));
-        }
-        return Stream.concat(
-                api.get("/v1/admin/traders")
-                        .path("traders")
-                        .valueStream()
-                        .filter(each -> each.path("name").asText().equals(trader))
-                        .map(each -> each.path("limits")),
-                Stream.of(api.get("/v1/admin/limits")));
     }
 }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** How contracts have ended: the results of those that are still listed, and the names of those that have retired. Immutable. */
@@ -58,6 +59,15 @@ public final class ContractEnds {
     /** The names that have retired since the earlier desk, whether or not it had their contracts. */
     public List<String> retiredSince(ContractEnds earlier) {
         return earlier.freedSince(this);
+    }
+
+    /** The names whose {@link #lastResults} may differ from the other's. */
+    public List<String> resultsChangedSince(ContractEnds other) {
+        return Stream.concat(
+                        resolutions.differences(other.resolutions).stream(),
+                        retired.differences(other.retired).stream())
+                .distinct()
+                .toList();
     }
 
     List<Payout> payouts() {

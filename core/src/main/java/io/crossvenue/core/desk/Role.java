@@ -1,7 +1,5 @@
 package io.crossvenue.core.desk;
 
-import java.util.List;
-
 /** What a key lets its owner do. */
 public enum Role {
     /** Sends orders, and sees only its own. */
@@ -11,8 +9,5 @@ public enum Role {
     /** Reads all that an operator can, and changes and trades nothing. */
     AUDITOR,
     /** A trader whose orders belong to its customers. */
-    BROKER;
-
-    /** Those that an operator or a file can give. */
-    public static final List<Role> OFFERED = List.of(TRADER, OPERATOR, AUDITOR);
+    BROKER
 }

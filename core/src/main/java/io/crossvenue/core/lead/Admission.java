@@ -58,7 +58,7 @@ final class Admission {
                 .dismissed()
                 .requireNone(key); // Its copies do not queue, so they must cost no plan.
         List<Book> books = booksOf(key.contract(), terms);
-        proposals.ledger().positions().relistings.requireNone(key.contract(), proposals.atMicros());
+        proposals.ledger().positions().relistings.requireNone(key, proposals.atMicros());
         proposals.ledger().positions().afterPicks().requireNoDoubt();
         rate(key, by);
         if (proposals.ledger().orders().openCount() >= OPEN_ORDERS_MAX) {

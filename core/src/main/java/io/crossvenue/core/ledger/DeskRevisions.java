@@ -131,6 +131,7 @@ final class DeskRevisions {
             changeBooks(last, step, step.ends().retiredSince(last.ends()));
             last = step;
         }
+        ledger.positions().sweep(next);
     }
 
     private void changeBooks(Desk before, Desk next, List<String> retired) {

@@ -98,7 +98,7 @@ public record LedgerState(
         return with(others, positions);
     }
 
-    LedgerState with(List<Order> others, PositionState held) {
+    public LedgerState with(List<Order> others, PositionState held) {
         return new LedgerState(
                 lastNumber,
                 version,

@@ -9,7 +9,7 @@ import io.crossvenue.core.position.PositionState;
 import io.crossvenue.core.position.Positions;
 import java.util.List;
 
-/** The commands that start a shard's positions, and an operator's close of one. */
+/** The commands that start a shard's positions and look after them, and an operator's close of one. */
 public sealed interface PositionCommand extends Command {
     /** These contracts take no orders until their listings change, or this much time has passed. */
     record AwaitRelisting(List<String> contracts, long forMicros) implements PositionCommand {
@@ -19,6 +19,31 @@ public sealed interface PositionCommand extends Command {
                 ledger.positions().relistings.add(contracts, atMicros, atMicros + forMicros);
             }
             return !contracts.isEmpty();
+        }
+    }
+
+    /** These traders send no orders until they have become brokers or ceased to be, or this much time has passed. */
+    record AwaitRoles(List<String> traders, long forMicros) implements PositionCommand {
+        @Override
+        public boolean applyTo(Ledger ledger, long atMicros) {
+            ledger.positions().relistings.addRoles(traders, atMicros, atMicros + forMicros);
+            return true;
+        }
+    }
+
+    /** Settles, retires or forgets the next slice of the customers' positions that wait for it. */
+    record SweepCustomers() implements PositionCommand {
+        @Override
+        public boolean applyTo(Ledger ledger, long atMicros) {
+            return ledger.positions().sweep(ledger.desk());
+        }
+    }
+
+    /** Dates new settlements, and drops those that have been kept for this long. */
+    record AgeSettlements(long keptMicros) implements PositionCommand {
+        @Override
+        public boolean applyTo(Ledger ledger, long atMicros) {
+            return ledger.positions().settlements.age(keptMicros, atMicros);
         }
     }
 

@@ -20,6 +20,9 @@ public record FreedPositions(int keptAfter, List<Row> rows, long bytes, long has
     /** About how much of the heap the rows may take. The oldest go first. */
     static final long BYTES_MAX = 16 << 20;
 
+    /** No more customers' rows are copied in one turn. */
+    static final int CUSTOMERS_MAX = 5_000;
+
     /**
      * One contract. A shard that copied the whole desk knows only between which revisions its name was freed.
      *
@@ -76,6 +79,11 @@ public record FreedPositions(int keptAfter, List<Row> rows, long bytes, long has
     /** With only these rows, which are those that it has from before the fork. */
     FreedPositions rewound(int shared, List<Row> earlier) {
         return isBegun() ? NONE.begunAt(Math.min(keptAfter, shared)).plus(earlier) : this;
+    }
+
+    /** The names that this revision frees have too many positions to keep. */
+    FreedPositions losing(int revision) {
+        return isBegun() ? NONE.begunAt(Math.max(keptAfter, revision)) : this;
     }
 
     FreedPositions plus(List<Row> more) {

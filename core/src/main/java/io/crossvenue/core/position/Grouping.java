@@ -3,6 +3,7 @@ package io.crossvenue.core.position;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.Resolution;
+import io.crossvenue.core.order.Holders;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The ways in which the desk's positions are added up. */
 public enum Grouping {
+    /** A broker's customers count as the broker. */
     TRADER,
     CONTRACT,
     /** Contracts that are in no event share the empty name. */
@@ -60,11 +62,16 @@ public enum Grouping {
 
     private void addPositions(
             PositionView view, Desk desk, Map<String, InContract> contracts, Map<String, ValuationSum> sums) {
-        view.forEach(contracts::get, (trader, contract, position) -> {
-            switch (this) {
-                case TRADER -> sumOf(sums, trader).addApart(position, contract.results, contract.mark);
-                case CONTRACT, EVENT -> contract.add(0, position);
-                case VENUE -> contract.addByVenue(position, view.venues);
+        view.all().forEachRemaining(held -> {
+            InContract contract = contracts.get(held.name);
+            if (contract != null) {
+                switch (this) {
+                    case TRADER ->
+                        sumOf(sums, Holders.trader(held.holder()))
+                                .addApart(held.position(), contract.results, contract.mark);
+                    case CONTRACT, EVENT -> contract.add(0, held.position());
+                    case VENUE -> contract.addByVenue(held.position(), view.venues);
+                }
             }
         });
         contracts.forEach((name, contract) -> {

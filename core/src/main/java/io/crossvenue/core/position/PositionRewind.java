@@ -143,7 +143,7 @@ public final class PositionRewind {
         for (Later each : later) {
             boolean keepsName = each.last
                     && !ended.knowsContract(each.name)
-                    && positions.in(each.name).traders().isEmpty()
+                    && !positions.in(each.name).anyTraded()
                     && isSameMarket(each.name, picked);
             String name = keepsName ? each.name : unusedName(each.name, picked);
             each.byTrader.forEach((trader, position) -> table.change(trader, name, position::withOrdersOf));

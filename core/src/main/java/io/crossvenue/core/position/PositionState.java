@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param hash of all rows and retired totals, so that replicas can compare them without reading them
  * @param adjustments those of the desk's that the shard has booked since it began to keep records
  * @param settlements the rows that the ledger holds, oldest first
- * @param lastSettlement the number of the newest row that the shard has made
+ * @param settlementsEnd null until the shard makes settlements
+ * @param customers in the order of their names
  */
 public record PositionState(
         @Nullable Start start,
@@ -29,10 +30,12 @@ public record PositionState(
         List<RemovedSymbols.Row> removedSymbols,
         List<OlderTrades.Row> olderTrades,
         List<PendingRelistings.Row> relistings,
-        List<Settlement> settlements,
-        long lastSettlement,
+        List<SettlementPage> settlements,
+        @Nullable SettlementMark settlementsEnd,
         FreedPositions freed,
-        AfterPicks afterPicks) {
+        AfterPicks afterPicks,
+        List<OfCustomer> customers,
+        List<Sweep> sweeps) {
     public static final PositionState NONE = new PositionState(
             null,
             List.of(),
@@ -44,11 +47,15 @@ public record PositionState(
             List.of(),
             List.of(),
             List.of(),
-            0,
+            null,
             FreedPositions.NONE,
-            AfterPicks.NONE);
+            AfterPicks.NONE,
+            List.of(),
+            List.of());
 
     public PositionState {
+        customers = Objects.requireNonNullElse(customers, List.of());
+        sweeps = Objects.requireNonNullElse(sweeps, List.of());
         freed = Objects.requireNonNullElse(freed, FreedPositions.NONE);
         afterPicks = Objects.requireNonNullElse(afterPicks, AfterPicks.NONE);
         settlements = Objects.requireNonNullElse(settlements, List.of());
@@ -114,8 +121,26 @@ public record PositionState(
         }
     }
 
+    /** The same for a customer, whose retired total is in its broker's. */
+    public record OfCustomer(String holder, List<String> contracts, List<byte[]> rows) {
+        OfTrader asTrader() {
+            return new OfTrader(holder, contracts, rows, RetiredTotal.NONE);
+        }
+
+        @Override
+        public boolean equals(Object other) {
+            return other instanceof OfCustomer that && asTrader().equals(that.asTrader());
+        }
+
+        @Override
+        public int hashCode() {
+            return holder.hashCode();
+        }
+    }
+
     /** With the view's rows. */
-    PositionState with(PositionView view, List<OlderTrades.Row> older, FreedPositions withRows) {
+    PositionState with(
+            PositionView view, List<OlderTrades.Row> older, FreedPositions withRows, List<SettlementPage> pages) {
         List<OfTrader> all = new ArrayList<>();
         new TreeMap<>(view.traders)
                 .forEach((trader, own) -> all.add(new OfTrader(trader, own.contracts(), own.rows(), own.retired())));
@@ -129,9 +154,31 @@ public record PositionState(
                 removedSymbols,
                 older,
                 relistings,
-                settlements,
-                lastSettlement,
+                pages,
+                settlementsEnd,
                 withRows,
-                afterPicks);
+                afterPicks,
+                view.customers.stored(),
+                sweeps);
+    }
+
+    /** With other values for the two parts that can have millions of rows. */
+    public PositionState with(List<OfCustomer> otherCustomers, List<SettlementPage> pages) {
+        return new PositionState(
+                start,
+                venues,
+                hash,
+                traders,
+                marks,
+                adjustments,
+                removedSymbols,
+                olderTrades,
+                relistings,
+                pages,
+                settlementsEnd,
+                freed,
+                afterPicks,
+                otherCustomers,
+                sweeps);
     }
 }

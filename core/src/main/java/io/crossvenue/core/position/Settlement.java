@@ -1,22 +1,26 @@
 package io.crossvenue.core.position;
 
 import io.crossvenue.core.Hundredths;
+import io.crossvenue.core.money.Sizes;
 
 /**
- * What a result paid one holder on one venue. A changed result or a late bust adds a row with the difference. It is stored, so
- * components are only ever added, at the end.
+ * What a result paid one holder on one venue. A changed result takes the old row back and adds a new one, and a late bust adds
+ * the difference.
  *
- * @param number rises with each of its shard's rows
- * @param account empty unless the trader is a broker
+ * @param number counts its shard's rows
+ * @param holder see {@link Holders}
+ * @param venue empty for carried size
  * @param size of YES; negative if it is short, or if the row takes size back
  * @param payout what YES pays, in ten-thousandths of a dollar
  */
 public record Settlement(
         long number,
-        String trader,
-        String account,
+        String holder,
         String contract,
         String venue,
         @Hundredths long size,
-        int payout,
-        long atMicros) {}
+        int payout) {
+    public long cashMicros() {
+        return Sizes.valueMicros(payout, size);
+    }
+}

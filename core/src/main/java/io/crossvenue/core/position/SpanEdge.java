@@ -2,6 +2,7 @@ package io.crossvenue.core.position;
 
 import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Basis;
+import io.crossvenue.core.order.Fill;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -40,6 +41,10 @@ final class SpanEdge {
             Posting posting,
             @Nullable Basis heldBefore) {
         static final long UNPLACED = -1;
+
+        static Entry of(Fill trade, Posting posting) {
+            return new Entry(trade.atMicros(), trade.version(), 0, posting, trade.heldBefore());
+        }
     }
 
     SpanEdge(long micros, VenueStake stake) {

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.ToIntFunction;
 
 /**
@@ -21,15 +22,17 @@ public final class Statement {
     private final List<Stakes> shards;
     private final ToIntFunction<Order> shardOf;
 
-    private final Map<Place, StatementLine> lines =
-            new TreeMap<>(Comparator.comparing(Place::contract).thenComparing(Place::venue));
+    private final Map<Place, StatementLine> lines = new TreeMap<>(Place.ORDER);
 
     /** How many, by the id of each order that has any. */
     private final Map<String, Integer> correctionsHeard = new HashMap<>();
 
     private long wholeAfterMicros;
 
-    private record Place(String contract, String venue) {}
+    record Place(String contract, String venue) {
+        static final Comparator<Place> ORDER =
+                Comparator.comparing(Place::contract).thenComparing(Place::venue);
+    }
 
     public Statement(long fromMicros, long toMicros, List<Stakes> shards, ToIntFunction<Order> shardOf) {
         this.shardOf = shardOf;
@@ -50,11 +53,15 @@ public final class Statement {
 
     /** Takes another version of an order that it has heard. A finished order's older version can lack corrections that the stakes count. */
     public void addAgain(Order order) {
+        forNewCorrections(order, correctionsHeard, (trade, posting) -> add(order, trade, posting));
+    }
+
+    static void forNewCorrections(Order order, Map<String, Integer> correctionsHeard, BiConsumer<Fill, Posting> add) {
         for (int i = correctionsHeard.getOrDefault(order.id(), 0);
                 i < order.corrections().size();
                 i++) {
             correctionsHeard.put(order.id(), i + 1);
-            add(order, order.corrections().get(i).trade(), Posting.of(order, i));
+            add.accept(order.corrections().get(i).trade(), Posting.of(order, i));
         }
     }
 
@@ -103,6 +110,6 @@ public final class Statement {
                                         Resolution.NONE,
                                         List.of(),
                                         List.of())))
-                .add(new SpanEdge.Entry(trade.atMicros(), trade.version(), 0, posting, trade.heldBefore()));
+                .add(SpanEdge.Entry.of(trade, posting));
     }
 }

@@ -7,6 +7,7 @@ import io.crossvenue.core.desk.PastContracts;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Child;
+import io.crossvenue.core.order.Holders;
 import io.crossvenue.core.order.Listing;
 import java.util.List;
 import java.util.Optional;
@@ -45,8 +46,13 @@ public record SymbolUse(
                 .flatMap(trader -> position(trader).parts().stream()
                         .filter(part ->
                                 venues.test(part.venue()) && lastFillMicros(trader, part) > Math.max(0, sinceMicros))
-                        .map(part -> trader + " has a fill on " + part.venue() + " that may yet be busted"))
+                        .map(part -> Holders.describe(trader) + " has a fill on " + part.venue()
+                                + " that may yet be busted"))
                 .findFirst()
+                .or(() -> positions.in(contract.name()).holders().filledMicros().entrySet().stream()
+                        .filter(last -> venues.test(last.getKey()) && last.getValue() > Math.max(0, sinceMicros))
+                        .map(last -> "a broker's customer has a fill on " + last.getKey() + " that may yet be busted")
+                        .findFirst())
                 .or(() -> desk.venues().stream()
                         .map(VenueTerms::name)
                         .filter(venues)
@@ -69,8 +75,11 @@ public record SymbolUse(
         positions.requireComplete();
         return traders()
                 .filter(trader -> held(trader, venue, recorded != null) != 0)
-                .map(trader -> trader + " holds " + Sizes.text(held(trader, venue, recorded != null)) + " on " + venue)
+                .map(trader -> Holders.describe(trader) + " holds " + Sizes.text(held(trader, venue, recorded != null))
+                        + " on " + venue)
                 .findFirst()
+                .or(() -> Optional.of("a broker's customer holds a position on " + venue)
+                        .filter(held -> othersHoldOn(venue)))
                 .or(() -> filledOn(venue::equals))
                 .filter(use ->
                         recorded != null || !listing.equals(PastContracts.lastListing(desk, contract.name(), venue)));
@@ -124,8 +133,22 @@ public record SymbolUse(
                 .toList();
     }
 
+    /** With the customers who have adjustments. The other customers are too many to visit, and are judged by the contract's totals. */
     private Stream<String> traders() {
-        return positions.in(contract.name()).traders().stream();
+        return Stream.concat(
+                positions.in(contract.name()).traders().stream(),
+                desk.adjustments()
+                        .in(contract.name())
+                        .map(Adjustment::holder)
+                        .filter(Holders::isCustomer)
+                        .distinct());
+    }
+
+    private boolean othersHoldOn(String venue) {
+        return positions.table.holdersOn(contract.name(), venue)
+                > traders()
+                        .filter(trader -> position(trader).costOn(venue).size() != 0)
+                        .count();
     }
 
     private TraderPosition position(String trader) {

@@ -53,6 +53,10 @@ public record VenueStake(
         return stakes;
     }
 
+    VenueStake costing(Cost other) {
+        return new VenueStake(contract, venue, other, carriedOn, results, adjustments, records);
+    }
+
     /** What YES pays for carried size: nothing until every venue that may hold it has a result, and all agree. */
     static OptionalInt carriedPayout(Resolution results, List<String> carriedOn) {
         return carriedOn.equals(TraderPosition.UNLISTED)

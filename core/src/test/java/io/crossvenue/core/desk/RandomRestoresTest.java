@@ -265,7 +265,12 @@ class RandomRestoresTest {
                     .isTrue();
         }
         assertThat(catHolds).as("seed %d, cut at %d", seed, cut).isEqualTo(catBought);
-        assertThat(loser.ledger.positions().view("cat").retired().cashMicros()).isZero();
+        assertThat(loser.ledger
+                        .positions()
+                        .view("cat")
+                        .retired(loser.ledger.desk())
+                        .cashMicros())
+                .isZero();
         return catBought.size();
     }
 

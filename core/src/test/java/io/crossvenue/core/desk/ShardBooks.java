@@ -110,7 +110,7 @@ final class ShardBooks {
     /** What each trader holds, with its cost, in every other contract. An adjustment that is taken back may leave an empty row. */
     Set<List<?>> stakesBeside(List<String> contracts) {
         return RandomHistory.TRADERS.stream()
-                .flatMap(trader -> ledger.positions().view(trader).stakes(desk()).stream()
+                .flatMap(trader -> ledger.positions().view(trader).stakesOf(trader, desk()).stream()
                         .filter(stake -> !contracts.contains(stake.contract())
                                 && stake.cost().size() != 0)
                         .<List<?>>map(stake -> List.of(trader, stake.contract(), stake.venue(), stake.cost())))
@@ -136,7 +136,7 @@ final class ShardBooks {
     Map<String, Long> cash() {
         Map<String, Long> all = new TreeMap<>();
         for (String trader : RandomHistory.TRADERS) {
-            all.put(trader, ledger.positions().view(trader).retired().cashMicros());
+            all.put(trader, ledger.positions().view(trader).retired(desk()).cashMicros());
             for (String contract : ledger.positions().contracts()) {
                 ledger.positions()
                         .of(trader, contract)
@@ -151,7 +151,7 @@ final class ShardBooks {
     Map<String, Object> money() {
         Map<String, Object> all = new TreeMap<>();
         for (String trader : RandomHistory.TRADERS) {
-            all.put(trader, ledger.positions().view(trader).retired());
+            all.put(trader, ledger.positions().view(trader).retired(desk()));
             for (String contract : ledger.positions().contracts()) {
                 ledger.positions().of(trader, contract).parts().stream()
                         .filter(part -> part.cashMicros() != 0)
@@ -170,10 +170,10 @@ final class ShardBooks {
                     .forEach(name -> books.put(trader + " in " + name, view.of(trader, name)));
             books.put(
                     trader + "'s stakes",
-                    view.stakes(desk()).stream()
+                    view.stakesOf(trader, desk()).stream()
                             .map(stake -> List.of(stake.contract(), stake.venue(), stake.cost()))
                             .collect(Collectors.toSet()));
-            books.put(trader + "'s total", view.retired());
+            books.put(trader + "'s total", view.retired(desk()));
         }
         return books;
     }

@@ -286,7 +286,7 @@ final class Books {
     }
 
     RetiredTotal retired() {
-        return ledger.positions().view(TRADER).retired();
+        return ledger.positions().view(TRADER).retired(ledger.desk());
     }
 
     /** Its rows, from the venue on. It hears no order that retention could have removed. */
@@ -295,7 +295,11 @@ final class Books {
         Statement statement = new Statement(
                 fromMicros,
                 toMicros,
-                List.of(new Stakes(positions.view(TRADER).stakes(ledger.desk()), ledger.version(), positions.start())),
+                List.of(new Stakes(
+                        positions.view(TRADER).stakesOf(TRADER, ledger.desk()),
+                        ledger.version(),
+                        positions.start(),
+                        false)),
                 order -> 0);
         orders.values().stream()
                 .filter(order -> order.updatedAtMicros() >= fromMicros)

@@ -9,6 +9,7 @@ import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Payout;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -60,8 +61,11 @@ class DeskSumsTest {
         PositionView view = positions.view("");
 
         assertThat(sum(by))
-                .containsExactlyInAnyOrderElementsOf(
-                        by.sum(new PositionView(view.venues, view.traders, Map.of(), view.adjustments), desk, MARKS));
+                .containsExactlyInAnyOrderElementsOf(by.sum(
+                        new PositionView(
+                                "", view.venues, view.traders, view.customers, Map.of(), view.adjustments, Set.of()),
+                        desk,
+                        MARKS));
     }
 
     @Test
@@ -78,7 +82,7 @@ class DeskSumsTest {
         MARKS.keySet()
                 .forEach(contract -> assertThat(loaded.in(contract))
                         .usingRecursiveComparison()
-                        .ignoringCollectionOrderInFields("traders")
+                        .ignoringCollectionOrderInFields("holders.traders")
                         .isEqualTo(positions.in(contract)));
     }
 

@@ -21,7 +21,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 @Tag("slow")
 class FixBotTest {
     @RegisterExtension
-    static final TestCluster CLUSTER = new TestCluster("cluster.shards=2");
+    static final TestCluster CLUSTER = new TestCluster("cluster.shards=2", "traders=7");
 
     private static final int CONTRACTS = 6;
 
@@ -115,6 +115,26 @@ class FixBotTest {
 
             engine.send(request + "|710=typo|55=CO");
             engine.expect("35=AO|710=typo|729=2");
+            assertThat(engine.complaints).isEmpty();
+        }
+    }
+
+    @Test
+    void aBrokersEngineNamesItsCustomerOnOrdersAndOnRequestsForPositions() throws Exception {
+        CLUSTER.call(0, "PUT", "/v1/admin/traders/T6", CLUSTER.info().operatorKey(), Map.of("role", "broker"));
+        CLUSTER.setBook("alder", "C9", "0.40 500", "0.50 500");
+        String request = "35=AN|724=0|581=1|715=20300101" + now();
+        try (QuickFixClient engine = engine(6, CLUSTER.follower(), "")) {
+            String buy = "35=D|55=C9|54=1|38=30|40=2|44=0.60|59=1" + now();
+            engine.send(buy + "|11=nobody");
+            engine.expect("11=nobody|150=8");
+            engine.send(buy + "|11=open|1=0042");
+            engine.expect("11=open|150=F|14=30|1=0042");
+
+            engine.send(request + "|710=one|1=0042");
+            engine.expect("35=AP|710=one|55=C9|704=30.00|1=0042|581=1");
+            engine.send(request + "|710=other|1=42");
+            engine.expect("35=AO|710=other|727=0");
             assertThat(engine.complaints).isEmpty();
         }
     }

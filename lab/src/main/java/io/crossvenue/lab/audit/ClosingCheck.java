@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Checks that no reduce-only order took its trader's position on a venue past zero. A bust counts against a close
+ * Checks that no reduce-only order took its trader's or its account's position on a venue past zero. A bust counts against a close
  * only once the router has had the time to hear of it and to withdraw the close's child.
  */
 final class ClosingCheck {

@@ -38,6 +38,9 @@ final class Line {
     /** For a submit, the only venues that it may use, each between commas; empty for all. */
     String venues = "";
 
+    /** For a broker's submit, its customer. */
+    String account = "";
+
     boolean buy;
     boolean ioc;
     boolean timed;
@@ -135,7 +138,7 @@ final class Line {
     @SuppressWarnings("EnumOrdinal") // The file never outlives this process.
     void writeTo(DataOutput out) throws IOException {
         out.writeByte(kind.ordinal());
-        for (String text : new String[] {venue, key, id, contract, status, reason, shard, via, venues}) {
+        for (String text : new String[] {venue, key, id, contract, status, reason, shard, via, venues, account}) {
             out.writeUTF(text);
         }
         for (boolean flag : new boolean[] {buy, ioc, timed, burst, reduceOnly, lostToFill, byHand}) {
@@ -178,6 +181,7 @@ final class Line {
         line.shard = text(in);
         line.via = text(in);
         line.venues = text(in);
+        line.account = text(in);
         line.buy = in.readBoolean();
         line.ioc = in.readBoolean();
         line.timed = in.readBoolean();

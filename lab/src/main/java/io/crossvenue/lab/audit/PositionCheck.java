@@ -28,12 +28,20 @@ final class PositionCheck {
     private final Map<String, Long> operatorsPayouts = new HashMap<>();
     private final Map<List<String>, Result> venuesResults = new HashMap<>();
     private final Set<String> retired = new HashSet<>();
-    private boolean read;
+    /** What each position's settlements add up to, as sales at their payouts. */
+    private final Map<Holder, Sums> settled = new HashMap<>();
 
-    /** An empty contract stands for all those that have retired. */
-    record Holder(String trader, String contract) {
+    private boolean read;
+    private boolean settlementsRead;
+
+    /** An empty contract stands for all those that have retired, which a broker has for all its accounts together. */
+    record Holder(String trader, String account, String contract) {
+        String name() {
+            return (trader + " " + account).strip();
+        }
+
         static Holder of(Line submit) {
-            return new Holder(submit.key.split("/", 2)[0], submit.contract);
+            return new Holder(submit.key.split("/", 2)[0], submit.account, submit.contract);
         }
     }
 
@@ -45,6 +53,12 @@ final class PositionCheck {
 
         static Sums of(String venue, long size, long price, long fee) {
             return new Sums(Map.of(venue, size), -Line.times(price, size) - fee, fee);
+        }
+
+        Sums negated() {
+            Map<String, Long> opposite = new TreeMap<>(byVenue);
+            opposite.replaceAll((venue, size) -> -size);
+            return new Sums(opposite, -cash, -fees);
         }
 
         Sums plus(Sums other) {
@@ -73,6 +87,7 @@ final class PositionCheck {
         switch (fields.text("event")) {
             case "page" -> readPage(fields.text("trader"), fields.json());
             case "resolve" -> operatorsPayouts.put(fields.text("contract"), fields.money("payout"));
+            case "settlements" -> readSettlements(fields.json());
             case "retire" -> retired.add(fields.text("contract"));
             default -> violations.add("positions-unread", fields.textOrEmpty("reason"));
         }
@@ -113,23 +128,65 @@ final class PositionCheck {
                 .filter(holder -> read && !leftOut.contains(holder) && !unsureContracts.contains(holder.contract))
                 .forEach(holder -> compare(
                         holder, shown.getOrDefault(holder, Sums.NONE), expected.getOrDefault(holder, Sums.NONE)));
+        Stream.concat(traded.keySet().stream(), settled.keySet().stream())
+                .distinct()
+                .filter(holder -> settlementsRead
+                        && !unsure.contains(holder)
+                        && !unsureContracts.contains(holder.contract)
+                        && resultsAreDue(holder.contract))
+                .forEach(this::compareSettlements);
+    }
+
+    private boolean resultsAreDue(String contract) {
+        return operatorsPayouts.containsKey(contract)
+                || venuesResults.entrySet().stream()
+                        .noneMatch(
+                                each -> each.getKey().get(1).equals(contract) && each.getValue().t > run.heardUntil());
+    }
+
+    private void compareSettlements(Holder holder) {
+        Sums held = traded.getOrDefault(holder, Sums.NONE);
+        Sums due = paidOut(holder, held).plus(held.negated());
+        Sums rows = settled.getOrDefault(holder, Sums.NONE);
+        if (!rows.equals(due)) {
+            violations.add(
+                    "wrong-settlement",
+                    holder.name() + " in " + holder.contract + " was paid " + rows + ", but venues have " + due);
+        }
+    }
+
+    private void readSettlements(JsonNode line) {
+        settlementsRead = true;
+        for (JsonNode row : line.path("rows")) {
+            LineFields fields = new LineFields(row);
+            settled.merge(
+                    new Holder(fields.text("trader"), fields.text("account"), fields.text("contract")),
+                    Sums.NONE.plus(new Sums(
+                            Map.of(fields.text("venue"), -fields.sizeChange("size")), fields.money("cash"), 0)),
+                    Sums::plus);
+        }
     }
 
     private void compare(Holder holder, Sums ours, Sums theirs) {
         if (!ours.equals(theirs)) {
             violations.add(
                     "wrong-position",
-                    holder.trader + " in " + (holder.contract.isEmpty() ? "retired contracts" : holder.contract)
-                            + " shows " + ours + ", but venues have " + theirs);
+                    holder.name() + " in "
+                            + (holder.contract.isEmpty() ? "retired contracts" : holder.contract) + " shows " + ours
+                            + ", but venues have " + theirs);
         }
     }
 
     private void readPage(String trader, JsonNode page) {
         read = true;
         page.path("positions")
-                .forEach(
-                        row -> shown.put(new Holder(trader, row.path("contract").asText()), sums(row)));
-        shown.put(new Holder(trader, ""), sums(page.path("retired")));
+                .forEach(row -> shown.put(
+                        new Holder(
+                                trader,
+                                row.path("account").asText(""),
+                                row.path("contract").asText()),
+                        sums(row)));
+        shown.put(new Holder(trader, "", ""), sums(page.path("retired")));
     }
 
     private static Sums sums(JsonNode row) {
@@ -153,7 +210,7 @@ final class PositionCheck {
     }
 
     private Holder shownUnder(Holder holder) {
-        return retired.contains(holder.contract) ? new Holder(holder.trader, "") : holder;
+        return retired.contains(holder.contract) ? new Holder(holder.trader, "", "") : holder;
     }
 
     /** A venue's result that is not yet due counts only if the routers show that venue's part as paid. */

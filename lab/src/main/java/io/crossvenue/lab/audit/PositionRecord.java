@@ -13,6 +13,7 @@ import java.nio.file.Path;
  *
  * <ul>
  * <li>{@code page}: a {@code trader}, with the fields of an answer to {@code GET /v1/positions}.
+ * <li>{@code settlements}: some {@code rows} of {@code GET /v1/admin/settlements}. Only the simulator reads them.
  * <li>{@code resolve}: an operator gave the {@code contract} this {@code payout} on all venues.
  * <li>{@code retire}: the {@code contract} has retired.
  * <li>{@code unread}: no router gave some trader's positions, for this {@code reason}.
@@ -27,6 +28,10 @@ public final class PositionRecord implements AutoCloseable {
 
     public void page(String trader, JsonNode page) {
         out.println(line("page").put("trader", trader).<JsonNode>setAll((ObjectNode) page));
+    }
+
+    public void settlements(JsonNode rows) {
+        out.println(line("settlements").<JsonNode>set("rows", rows));
     }
 
     public void resolved(String contract, String payout) {

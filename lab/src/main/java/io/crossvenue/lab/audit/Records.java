@@ -174,6 +174,7 @@ final class Records {
         submit.timed = fields.flag("timed", true);
         submit.burst = fields.flag("burst", false);
         submit.reduceOnly = fields.flag("reduceOnly", false);
+        submit.account = fields.textOrEmpty("account");
         submit.shard = fields.textOrEmpty("shard");
         submit.via = fields.textOrEmpty("via");
         submit.began = fields.wholeOr("sent", Line.NEVER);

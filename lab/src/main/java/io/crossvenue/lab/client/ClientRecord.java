@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  *       {@code cancelAllMicros}: the time that standing orders add for ending.
  *   <li>{@code submit}: {@code key, side, contract, size, limit, timeInForce, timed, shard, via, sent}; perhaps
  *       {@code expireAt, workForMs, venues, displaySize, sliceMs, stopPrice,
- *       reduceOnly, burst}. Its {@code t} is when it was due.
+ *       reduceOnly, account, burst}. Its {@code t} is when it was due.
  *   <li>{@code ack}, {@code refused}, {@code retry}, {@code cancel}: {@code key}, with {@code orderId} or
  *       {@code reason}.
  *   <li>{@code report}: {@code orderId, status, filled}, and {@code asked} if it answers a request that began then.
@@ -101,6 +101,9 @@ public final class ClientRecord {
         }
         if (options.reduceOnly()) {
             flag("reduceOnly", true);
+        }
+        if (!options.account().isEmpty()) {
+            text("account", options.account());
         }
         if (order.burst()) {
             flag("burst", true);

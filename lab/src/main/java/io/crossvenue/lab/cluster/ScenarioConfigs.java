@@ -46,9 +46,11 @@ record ScenarioConfigs(
         } else {
             Folders.writePrivately(
                     folder.traderKeys(),
-                    TraderKeys.text(Stream.generate(Keys::newKey)
-                            .limit(scenario.traders())
-                            .toList()));
+                    TraderKeys.text(
+                            Stream.generate(Keys::newKey)
+                                    .limit(scenario.traders())
+                                    .toList(),
+                            scenario.role()));
         }
         Files.writeString(folder.scenario(), scenario.source().toPrettyString() + "\n");
         List<String> keys = TraderKeys.read(folder.traderKeys(), scenario.traders());
@@ -171,6 +173,7 @@ record ScenarioConfigs(
         return List.of(
                 scenario.cluster(),
                 scenario.traders(),
+                scenario.role(),
                 scenario.contracts(),
                 scenario.deskLimits(),
                 scenario.venueNames(),

@@ -80,6 +80,9 @@ final class FixLine implements TraderLine, FixConnection.Listener {
             if (terms.options().enterByMicros() != 0) {
                 out.micros(Tag.VALID_UNTIL_TIME, terms.options().enterByMicros());
             }
+            if (!terms.options().account().isEmpty()) {
+                out.text(Tag.ACCOUNT, terms.options().account());
+            }
             Integer payForSpeed = terms.options().payForSpeed();
             if (payForSpeed != null) {
                 out.text(Tag.PAY_FOR_SPEED, Dollars.priceText(payForSpeed));

@@ -68,6 +68,9 @@ record OrderMessage(@Nullable OrderUpdate order, String cursor, boolean live, St
             if (extra.stopPrice() != 0) {
                 json.writeStringField("stopPrice", Dollars.priceText(extra.stopPrice()));
             }
+            if (!terms.options().account().isEmpty()) {
+                json.writeStringField("account", terms.options().account());
+            }
             json.writeEndObject();
         } catch (IOException e) {
             throw new UncheckedIOException(e);

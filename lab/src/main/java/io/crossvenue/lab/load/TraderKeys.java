@@ -1,7 +1,9 @@
 package io.crossvenue.lab.load;
 
+import io.crossvenue.api.json.Words;
 import io.crossvenue.config.DeskCsv;
 import io.crossvenue.config.Text;
+import io.crossvenue.core.desk.Role;
 import io.crossvenue.lab.scenario.Scenario;
 import java.nio.file.Path;
 import java.util.List;
@@ -24,9 +26,9 @@ public final class TraderKeys {
                 .toList();
     }
 
-    public static String text(List<String> keys) {
+    public static String text(List<String> keys, Role role) {
         return IntStream.range(0, keys.size())
-                .mapToObj(trader -> Scenario.traderName(trader) + "," + keys.get(trader) + "\n")
-                .collect(Collectors.joining("", "name,key\n", ""));
+                .mapToObj(trader -> Scenario.traderName(trader) + "," + keys.get(trader) + "," + Words.of(role) + "\n")
+                .collect(Collectors.joining("", "name,key,role\n", ""));
     }
 }

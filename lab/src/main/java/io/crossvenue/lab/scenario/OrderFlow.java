@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param repeatInFlood tries every router after a flood's 429, which makes a harsher test: over 20 s of overload against 1 s in
  *     journal/floods.md. It is off under {@code dropAfterMs}, since clients that follow the manual do not. Turn it on to test those that do.
+ * @param accounts unless it is 0, every trader is a broker, and they share out this many customers
  */
 public record OrderFlow(
         double perSec,
@@ -35,7 +36,8 @@ public record OrderFlow(
         @Nullable Double dropAfterMs,
         @Nullable Boolean repeatInFlood,
         @Nullable Integer workForMs,
-        @Nullable BigDecimal payForSpeed) {
+        @Nullable BigDecimal payForSpeed,
+        int accounts) {
 
     static final double PER_SEC_MAX = 1e6;
 
@@ -43,6 +45,7 @@ public record OrderFlow(
         Bounds.within("perSec", perSec, 0, PER_SEC_MAX);
         Bounds.within("skew", skew, 0, 10);
         Bounds.within("traderSkew", traderSkew, 0, 10);
+        Bounds.within("accounts", accounts, 0, 20_000_000);
         Bounds.present("size", size);
         Bounds.within("buyShare", buyShare, 0, 1);
         Bounds.within("iocShare", iocShare, 0, 1);
@@ -90,7 +93,8 @@ public record OrderFlow(
                 dropAfterMs,
                 repeatInFlood,
                 workForMs,
-                payForSpeed);
+                payForSpeed,
+                accounts);
     }
 
     /** Log-normal, in contracts. Without a {@code p99} every order has the median size. */

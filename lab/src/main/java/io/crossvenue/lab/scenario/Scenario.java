@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.crossvenue.config.LimitsEntry;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Limits;
+import io.crossvenue.core.desk.Role;
 import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.platform.Address;
 import io.crossvenue.replication.Membership;
@@ -61,6 +62,9 @@ public record Scenario(
         }
         Bounds.present("market", market);
         Bounds.present("orders", orders);
+        Bounds.require(
+                orders.accounts() == 0 || orders.accounts() >= traders,
+                "orders.accounts must be 0, or give each of the traders one");
         Bounds.within("orders.rampSec", orders.rampSec(), 0, warmupSec);
         Bounds.require(venues != null && !venues.isEmpty() && venues.size() <= 64, "venues must name 1 to 64 venues");
         for (String name : venues.keySet()) {
@@ -74,6 +78,11 @@ public record Scenario(
         } catch (Refusal wrong) {
             throw new IllegalArgumentException("limits are wrong: " + wrong.detail(), wrong);
         }
+    }
+
+    /** Of all its traders. */
+    public Role role() {
+        return orders.accounts() == 0 ? Role.TRADER : Role.BROKER;
     }
 
     public Limits deskLimits() {

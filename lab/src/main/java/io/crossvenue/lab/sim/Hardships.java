@@ -30,7 +30,8 @@ final class Hardships {
         ICEBERGS(0.03),
         SLICES(0.03),
         STOPS(0.03),
-        WORKED_ORDERS_AMONG_BUSTS(0.05);
+        WORKED_ORDERS_AMONG_BUSTS(0.05),
+        BROKERS(0.2);
 
         private final double shareOfSeeds;
 
@@ -98,6 +99,7 @@ final class Hardships {
             case FRACTIONS -> someVenues().forEach(this::fillFractions);
             case CLOSES_AMONG_BUSTS -> bustUnderRestingOrders();
             case CLOSES_AMONG_MIXED_STEPS -> mixSteps();
+            case BROKERS -> sets.add("orders.accounts=" + base.traders() * pick(1, 2, 5, 1_000));
             case MANY_CHILDREN -> workThinBooks();
             case CHILDREN_LEFT_TO_AN_OPERATOR -> loseChildrenForGood(anyVenue());
             case LITTLE_CASH_AND_LOST_ACKS -> someVenues().forEach(this::prefund);

@@ -347,6 +347,7 @@ final class SimCluster implements Timetable.Stage {
                         Stream.of(OPERATOR),
                         IntStream.range(0, scenario.traders()).mapToObj(Scenario::traderName))
                 .map(SimCluster::trader)
+                .map(trader -> trader.operator() ? trader : trader.with(scenario.role()))
                 .toList();
         List<DeskChange> changes =
                 new ArrayList<>(List.of(new DeskChange.PutContracts(contracts), new DeskChange.PutTraders(traders)));

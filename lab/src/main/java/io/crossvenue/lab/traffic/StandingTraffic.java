@@ -28,6 +28,7 @@ public final class StandingTraffic {
     private final Zipf contracts;
     private final Zipf traders;
     private final ReferencePrices prices;
+    private final CustomerDraws customers;
     private double sinceStartMicros;
     private long count;
     private long firstExpireAtMicros;
@@ -40,6 +41,7 @@ public final class StandingTraffic {
         contracts = new Zipf(scenario.contracts(), standing.skew());
         traders = new Zipf(scenario.traders(), scenario.orders().traderSkew());
         prices = new ReferencePrices(scenario);
+        customers = new CustomerDraws(scenario, "standing customers");
     }
 
     /** A slot's first order. Call it once for each slot before the first replacement. */
@@ -62,11 +64,19 @@ public final class StandingTraffic {
         double toStop = stopReach == null ? 0 : Traffic.uniform(stopReach, random);
         int limit = prices.limit(contract, side, toStop + Traffic.uniform(standing.reach(), random));
         TimeInForce timeInForce = expireAtMicros == 0 ? TimeInForce.GTC : TimeInForce.GTD;
-        Terms terms = new Terms(side, Outcome.YES, size, limit, timeInForce, expireAtMicros, OrderOptions.NONE);
+        Terms terms = new Terms(
+                side,
+                Outcome.YES,
+                size,
+                limit,
+                timeInForce,
+                expireAtMicros,
+                customers.forBroker(trader, OrderOptions.NONE));
         if (stopReach != null) {
             terms = terms.with(
                     terms.options().with(ExtraTerms.NONE.withStopPrice(prices.limit(contract, side, toStop))));
         }
+
         String id = idPrefix + "s" + ++count;
         return new PlannedOrder(
                 dueMicros, trader, Scenario.contractName(contract), id, terms, 0, 0, false, false, false);

@@ -26,6 +26,7 @@ public final class Traffic {
     private final Arrivals arrivals;
     private final WorkedTerms worked;
     private final ReferencePrices prices;
+    private final CustomerDraws customers;
     private long count;
 
     /**
@@ -40,6 +41,7 @@ public final class Traffic {
         arrivals = new Arrivals(scenario);
         prices = new ReferencePrices(scenario);
         worked = new WorkedTerms(scenario, prices);
+        customers = new CustomerDraws(scenario, "customers");
     }
 
     /** Null once the time is over. */
@@ -65,7 +67,10 @@ public final class Traffic {
         long enterBy = enterWithinMs == null ? 0 : wholeMillis(due + (long) (enterWithinMs * 1000));
         Integer workForMs = flow.workForMs();
         int workFor = ioc && workForMs != null ? workForMs : OrderOptions.UNSET;
-        OrderOptions options = OrderOptions.NONE.withEnterByMicros(enterBy).withWorkForMillis(workFor);
+        OrderOptions options = customers
+                .forBroker(arrival.trader(), OrderOptions.NONE)
+                .withEnterByMicros(enterBy)
+                .withWorkForMillis(workFor);
         BigDecimal payForSpeed = flow.payForSpeed();
         if (ioc && payForSpeed != null) {
             options = options.withPayForSpeed(Dollars.limit("payForSpeed", payForSpeed));

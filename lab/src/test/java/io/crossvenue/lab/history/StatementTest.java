@@ -15,6 +15,8 @@ import io.crossvenue.venue.config.Fault;
 import io.crossvenue.venue.config.Faults;
 import io.crossvenue.venue.config.VenueEvent;
 import io.crossvenue.virtual.Conditions;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -276,12 +278,18 @@ class StatementTest {
         StatementReader reader = routers.ask(front -> StatementReader.Span.find(front, fromMicros, toMicros)
                 .thenCompose(span -> StatementReader.open(front, "ann", span)));
         Front.Page page;
-        do {
-            page = routers.ask(front -> reader.page());
-            reader.add(page.orders());
-            read.addAll(page.orders());
-        } while (page.next() != null);
-        return reader.rows().stream().map(cells -> String.join(",", cells)).toList();
+        List<String> rows = new ArrayList<>();
+        try {
+            do {
+                page = routers.ask(front -> reader.page());
+                reader.add(page.orders());
+                read.addAll(page.orders());
+            } while (page.next() != null);
+            reader.takeRows((account, cells) -> rows.add(String.join(",", cells)));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return rows;
     }
 
     private long cut() {

@@ -27,8 +27,12 @@ import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TokenRange;
 import io.crossvenue.core.plan.MergedBook;
 import io.crossvenue.core.plan.Quote;
+import io.crossvenue.core.position.CustomerPosition;
+import io.crossvenue.core.position.CustomerStakes;
 import io.crossvenue.core.position.Grouping;
 import io.crossvenue.core.position.RetiredTotal;
+import io.crossvenue.core.position.SettlementMark;
+import io.crossvenue.core.position.Settlements;
 import io.crossvenue.core.position.Stakes;
 import io.crossvenue.core.position.Valuation;
 import io.crossvenue.core.session.FixSession;
@@ -217,17 +221,36 @@ public interface Front {
     void recallEpochs(FixSession.Id id);
 
     /**
-     * A trader's positions: up to {@code limit} from each shard, in no order.
+     * A holder's positions, and as many of its customers': up to {@code limit} from each shard, in no order.
      *
      * @param contract empty for those whose names follow {@code after}
      */
-    CompletableFuture<PositionPage> positions(String trader, String contract, String after, int limit);
+    CompletableFuture<PositionPage> positions(String holder, String contract, String after, int limit);
 
     /** Each shard's sums of its positions, which {@link Grouping#join} joins. An empty name stands for all. */
-    CompletableFuture<PositionPage> sumPositions(Grouping by, String trader, String contract);
+    CompletableFuture<PositionPage> sumPositions(Grouping by, String holder, String contract);
 
-    /** All of a trader's stakes, for a statement that begins at this time. It fails if a stake that changed since then has been forgotten. */
-    CompletableFuture<List<Stakes>> stakes(String trader, long sinceMicros);
+    /** All of a holder's stakes, for a statement that begins at this time. It fails if a stake that changed since then has been forgotten. */
+    CompletableFuture<List<Stakes>> stakes(String holder, long sinceMicros);
+
+    /** The same for a page of a broker's customers on one shard. */
+    CompletableFuture<CustomerStakes> customerStakes(int shard, String broker, String afterAccount, long sinceMicros);
+
+    /**
+     * For each shard, a run with no rows that ends at its place, or before its oldest row if it is given none. It fails unless
+     * every shard can go on from there.
+     */
+    CompletableFuture<List<Settlements.Run>> settlementsAt(List<SettlementMark> places);
+
+    /** Some of the shard's settlements after the place, through that number at most. An empty name stands for any. */
+    CompletableFuture<Settlements.Run> settlements(
+            int shard, String trader, String account, SettlementMark after, long throughNumber);
+
+    /**
+     * Fails with {@code CONFLICT} if one of these, who are to become brokers or cease to be, has an open order or a position.
+     * Otherwise they get none before the change is saved.
+     */
+    CompletableFuture<?> checkRoles(List<String> traders);
 
     /** Enters an operator's reduce-only order in a trader's name. It passes that trader's kill switch. */
     CompletableFuture<Accepted> closeFor(String operator, OrderKey key, Terms terms, Timing timing);
@@ -337,7 +360,8 @@ public interface Front {
     record Accepted(Order order, boolean changed) {}
 
     /** Positions, and the cursor from which an order stream gives what they lack. */
-    record PositionPage(List<Valuation> rows, RetiredTotal retired, Cursor streamCursor) {}
+    record PositionPage(
+            List<Valuation> rows, List<CustomerPosition> customers, RetiredTotal retired, Cursor streamCursor) {}
 
     /** Either the order that had the id, or until when the id is barred. */
     record CancelledById(@Nullable Accepted order, long barredUntilMicros) {}

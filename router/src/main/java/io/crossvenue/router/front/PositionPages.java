@@ -9,7 +9,7 @@ import java.util.concurrent.CompletableFuture;
 /** Joins the shards' parts of a read of positions. */
 final class PositionPages {
     private static final Notice.PositionsAre UNREAD =
-            new Notice.PositionsAre(0, List.of(), RetiredTotal.NONE, Cursor.UNREAD);
+            new Notice.PositionsAre(0, List.of(), List.of(), RetiredTotal.NONE, Cursor.UNREAD);
 
     private PositionPages() {}
 
@@ -37,6 +37,7 @@ final class PositionPages {
     private static Front.PositionPage join(List<Notice.PositionsAre> parts) {
         return new Front.PositionPage(
                 parts.stream().flatMap(part -> part.rows().stream()).toList(),
+                parts.stream().flatMap(part -> part.customers().stream()).toList(),
                 parts.stream().map(Notice.PositionsAre::retired).reduce(RetiredTotal.NONE, RetiredTotal::plus),
                 new Cursor(parts.stream().map(Notice.PositionsAre::version).toList()));
     }

@@ -73,8 +73,8 @@ public final class PositionsBenchmark {
         time(
                 "all statements",
                 () -> IntStream.range(0, TRADERS)
-                        .mapToObj(trader ->
-                                new Stakes(positions.view("T" + trader).stakes(desk), 0, positions.start()))
+                        .mapToObj(trader -> new Stakes(
+                                positions.view("T" + trader).stakesOf("T" + trader, desk), 0, positions.start(), false))
                         .mapToInt(stakes -> new Statement(2, 3, List.of(stakes), order -> 0)
                                 .rows()
                                 .size())
@@ -123,7 +123,7 @@ public final class PositionsBenchmark {
         return result;
     }
 
-    private static long heapBytes() {
+    static long heapBytes() {
         System.gc();
         return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
     }

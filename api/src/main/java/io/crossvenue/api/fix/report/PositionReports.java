@@ -3,6 +3,7 @@ package io.crossvenue.api.fix.report;
 import io.crossvenue.api.fix.request.ApplicationRequest;
 import io.crossvenue.api.fix.request.Origin;
 import io.crossvenue.api.fix.session.MessageSink;
+import io.crossvenue.core.order.Holders;
 import io.crossvenue.core.position.Valuation;
 import io.crossvenue.fix.FixWriter;
 import io.crossvenue.fix.Tag;
@@ -11,7 +12,7 @@ import java.time.format.DateTimeFormatter;
 import java.util.concurrent.TimeUnit;
 
 /** The answers to one RequestForPositions: an acknowledgement, and then a PositionReport for each contract. */
-public record PositionReports(MessageSink sink, Origin request, String trader, long atMicros) {
+public record PositionReports(MessageSink sink, Origin request, String holder, long atMicros) {
     private static final int ACCOUNT_TYPE = 581;
     private static final int NO_POSITIONS = 702;
     private static final int POS_TYPE = 703;
@@ -29,6 +30,7 @@ public record PositionReports(MessageSink sink, Origin request, String trader, l
     private static final int PRIOR_SETTL_PRICE = 734;
     private static final int NO_POS_AMT = 753;
 
+    private static final int CUSTOMER = 1;
     private static final int HOUSE_TRADER = 3;
     private static final int THEORETICAL = 2;
     private static final int VALID = 0;
@@ -85,7 +87,7 @@ public record PositionReports(MessageSink sink, Origin request, String trader, l
                 .text(POS_MAINT_RPT_ID, atMicros + "-" + request.sequence() + idSuffix)
                 .text(ApplicationRequest.PositionList.POS_REQ_ID, request.id())
                 .number(POS_REQ_RESULT, result)
-                .text(Tag.ACCOUNT, trader)
-                .number(ACCOUNT_TYPE, HOUSE_TRADER);
+                .text(Tag.ACCOUNT, Holders.isCustomer(holder) ? Holders.account(holder) : holder)
+                .number(ACCOUNT_TYPE, Holders.isCustomer(holder) ? CUSTOMER : HOUSE_TRADER);
     }
 }

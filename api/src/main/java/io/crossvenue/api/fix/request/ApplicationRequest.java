@@ -43,7 +43,8 @@ public sealed interface ApplicationRequest {
                 new PositionList(
                         Origin.of(message, PositionList.POS_REQ_ID),
                         message.number(PositionList.POS_REQ_TYPE, 0, 3) == 0 && !subscribes(message),
-                        Filter.read(message).symbol());
+                        Filter.read(message).symbol(),
+                        message.optionalText(Tag.ACCOUNT));
             case "e" ->
                 new ContractStatus(
                         Origin.of(message, ContractStatus.SECURITY_STATUS_REQ_ID),
@@ -102,7 +103,10 @@ public sealed interface ApplicationRequest {
      * @param snapshot it asks for positions as they are, and neither for trades nor for a subscription
      */
     record PositionList(
-            Origin origin, boolean snapshot, @Nullable String symbol) implements ApplicationRequest {
+            Origin origin,
+            boolean snapshot,
+            @Nullable String symbol,
+            @Nullable String account) implements ApplicationRequest {
         public static final int POS_REQ_ID = 710;
         private static final int POS_REQ_TYPE = 724;
     }

@@ -45,7 +45,7 @@ public final class ContractChecks {
                     + " contract's name, list it rightly and book what is really held";
 
     /** By then an edit is too old to be saved, and one that was has had time to arrive. */
-    private static final long EDIT_MICROS_MAX = Timing.DECIDED_AGE_MAX_MICROS + 5_000_000;
+    static final long EDIT_MICROS_MAX = Timing.DECIDED_AGE_MAX_MICROS + 5_000_000;
 
     private final LeaderTerm term;
     private final Market market;

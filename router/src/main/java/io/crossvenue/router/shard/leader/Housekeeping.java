@@ -6,12 +6,13 @@ import io.crossvenue.core.ledger.CancelCommand;
 import io.crossvenue.core.ledger.HistoryCommand;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.ledger.OrderTable;
+import io.crossvenue.core.ledger.PositionCommand;
 import io.crossvenue.core.ledger.ShardCommand;
 import io.crossvenue.router.RouterSettings;
 import io.crossvenue.router.archive.Archive;
 import java.time.Instant;
 
-/** What a leader proposes of its own accord: fresh numbers, evicting archived orders, and dropping forgotten orders and old bars. */
+/** What a leader proposes of its own accord: fresh numbers, evicting archived orders, sweeping customers' positions, and dropping what is old. */
 public final class Housekeeping {
     private static final long EVICT_EVERY_MILLIS = 250;
     /** Evicting holds up every replica's thread, so a crowd leaves in slices. */
@@ -20,6 +21,9 @@ public final class Housekeeping {
     private static final long SLICE_EVERY_MILLIS = 10;
     /** More finished orders than this stay for a quarter of the time, because each lengthens the collector's pauses. */
     private static final int CROWD = 2_000;
+
+    /** A slice of a sweep takes a few milliseconds, so this leaves most of each replica's thread to orders. */
+    private static final long SWEEP_REST_MILLIS = 10;
 
     /** No thread can plan, log and apply a change in this time, so versions never catch up with the clock. */
     private static final long MICROS_PER_NUMBER = 1;
@@ -31,6 +35,7 @@ public final class Housekeeping {
     private final LeaderTerm term;
     private final Ledger committed;
     private final Archive archive;
+    private boolean sweeping;
 
     public Housekeeping(RouterSettings settings, LeaderTerm term, Ledger committed, Archive archive) {
         this.settings = settings;
@@ -65,6 +70,14 @@ public final class Housekeeping {
         }
     }
 
+    private void sweep() {
+        sweeping = term.leader.ahead().positions().needsSweep();
+        if (sweeping) {
+            term.leader.propose(new PositionCommand.SweepCustomers());
+            term.whenCommitted(() -> term.after(SWEEP_REST_MILLIS * Time.MILLIS, this::sweep));
+        }
+    }
+
     private void evictIn(long millis) {
         term.after(Math.min(millis, 1 + settings.keepInMemoryMillis()) * Time.MILLIS, this::evict);
     }
@@ -80,6 +93,11 @@ public final class Housekeeping {
             term.leader.propose(new ShardCommand.Evict(through));
         }
         dropForgotten();
+        term.leader.propose(
+                new PositionCommand.AgeSettlements(settings.archive().retentionMillis() * 1_000));
+        if (!sweeping) {
+            sweep();
+        }
         term.leader.propose(new CancelCommand.ForgetOldBars());
         evictIn(held > CROWD || held - orders.finishedCount() == SLICE ? SLICE_EVERY_MILLIS : EVICT_EVERY_MILLIS);
     }

@@ -10,6 +10,8 @@ import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.core.position.PositionState;
 import io.crossvenue.core.position.PositionView;
+import io.crossvenue.core.position.SettlementMark;
+import io.crossvenue.core.position.Settlements;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Supplier;
@@ -40,11 +42,11 @@ public final class CommittedLedger {
         return ledger.get().orders().byNumber(number);
     }
 
-    /** Of one trader, or of all if the name is empty. Throws a refusal while they are incomplete or in doubt. */
-    PositionView positions(String trader) {
+    /** See {@code Positions.view}. Throws a refusal while they are incomplete or in doubt. */
+    PositionView positions(String holder) {
         ledger.get().positions().requireComplete();
         ledger.get().positions().afterPicks().requireNoDoubt();
-        return ledger.get().positions().view(trader);
+        return ledger.get().positions().view(holder);
     }
 
     List<String> heldContracts() {
@@ -62,6 +64,16 @@ public final class CommittedLedger {
     @Nullable
     LastMarket lastMarket(String contract) {
         return ledger.get().lastMarket(contract);
+    }
+
+    long forgottenMicros() {
+        return ledger.get().positions().forgottenMicros();
+    }
+
+    Settlements.Part settlements(@Nullable SettlementMark after) {
+        ledger.get().positions().requireComplete();
+        ledger.get().positions().afterPicks().requireNoDoubt();
+        return ledger.get().positions().settlements.after(after);
     }
 
     History history() {

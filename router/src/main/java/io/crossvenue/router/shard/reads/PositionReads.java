@@ -3,9 +3,13 @@ package io.crossvenue.router.shard.reads;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.desk.Desk;
+import io.crossvenue.core.order.Holders;
 import io.crossvenue.core.order.RemovedTrades;
+import io.crossvenue.core.position.CustomerPage;
+import io.crossvenue.core.position.CustomerStakes;
 import io.crossvenue.core.position.PositionState;
 import io.crossvenue.core.position.PositionView;
+import io.crossvenue.core.position.Settlements;
 import io.crossvenue.core.position.Stakes;
 import io.crossvenue.core.position.TraderPosition;
 import io.crossvenue.core.position.Valuation;
@@ -23,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 
@@ -54,40 +59,77 @@ public final class PositionReads {
         reads.on(Call.SumPositions.class, this::sum);
         reads.on(Call.ShowStakes.class, this::stakes);
         reads.on(Call.ShowProfits.class, new ProfitReads(loop, worker, committed, marks)::show);
+        reads.on(Call.ShowCustomerStakes.class, this::customerStakes);
+        reads.on(Call.ShowSettlements.class, this::settlements);
     }
 
     private void show(Caller caller, Call.ShowPositions call) {
-        PositionView view = committed.positions(call.trader());
+        PositionView view = committed.positions(call.holder());
         Desk desk = committed.desk();
         long version = committed.version();
-        List<String> contracts = call.contract().isEmpty()
-                ? view.contractsOf(call.trader(), call.after(), call.limit())
+        List<String> own = call.contract().isEmpty()
+                ? view.contractsOf(call.holder(), call.after(), call.limit())
                 : List.of(call.contract());
-        withMarks(
-                contracts,
-                found -> caller.tellLazily(() -> {
-                    List<Valuation> rows = new ArrayList<>();
-                    found.forEach((contract, mark) -> {
-                        TraderPosition position = view.of(call.trader(), contract);
-                        if (position != null) {
-                            rows.add(
-                                    Valuation.of(contract, position, desk.ends().lastResults(contract), mark));
-                        }
-                    });
-                    return new Notice.PositionsAre(caller.id(), rows, view.retired(), version);
-                }));
+        CustomerPage customers = new CustomerPage(view, call.holder(), call.contract(), call.after(), call.limit());
+        Consumer<Map<String, Long>> answer = found -> caller.tellLazily(() -> {
+            List<Valuation> rows = new ArrayList<>();
+            for (String contract : own) {
+                TraderPosition position = view.of(call.holder(), contract);
+                if (position != null) {
+                    long mark = found.getOrDefault(contract, Valuation.NO_MARK);
+                    rows.add(Valuation.of(contract, position, desk.ends().lastResults(contract), mark));
+                }
+            }
+            return new Notice.PositionsAre(caller.id(), rows, customers.rows(desk, found), view.retired(desk), version);
+        });
+        if (!customers.step()) {
+            withMarks(customers.contractsWith(own), answer);
+            return;
+        }
+        loop.inSlices(() -> {
+            boolean goesOn = customers.step();
+            if (!goesOn) {
+                withMarks(customers.contractsWith(own), answer);
+            }
+            return goesOn;
+        });
     }
 
     private void stakes(Caller caller, Call.ShowStakes call) {
-        new SpanStart(call.sinceMicros())
-                .requireAfterBookings(
-                        new RemovedTrades(committed.positionMarks().forgottenMicros(), 0, 0));
-        PositionView view = committed.positions(call.trader());
+        PositionView view = viewSince(call.holder(), call.sinceMicros());
         Desk desk = committed.desk();
         long version = committed.version();
         PositionState.Start start = committed.positionsStart();
+        caller.tellLazily(() -> new Notice.StakesAre(
+                caller.id(),
+                new Stakes(view.stakesOf(call.holder(), desk), version, start, view.hasCustomers(call.holder()))));
+    }
 
-        caller.tellLazily(() -> new Notice.StakesAre(caller.id(), new Stakes(view.stakes(desk), version, start)));
+    private void customerStakes(Caller caller, Call.ShowCustomerStakes call) {
+        PositionView view = viewSince(call.broker(), call.sinceMicros());
+        Desk desk = committed.desk();
+        long version = committed.version();
+        caller.tellLazily(() -> new Notice.CustomerStakesAre(
+                caller.id(), CustomerStakes.read(view, call.broker(), call.afterAccount(), desk, version)));
+    }
+
+    private PositionView viewSince(String holder, long micros) {
+        new SpanStart(micros).requireAfterBookings(new RemovedTrades(committed.forgottenMicros(), 0, 0));
+        return committed.positions(holder);
+    }
+
+    private void settlements(Caller caller, Call.ShowSettlements call) {
+        Settlements.Part part = committed.settlements(call.after());
+        Predicate<String> wanted =
+                holder -> (call.trader().isEmpty() || call.trader().equals(Holders.trader(holder)))
+                        && (call.account().isEmpty() || call.account().equals(Holders.account(holder)));
+        caller.tellLazily(() -> {
+            try {
+                return new Notice.SettlementsAre(caller.id(), part.read(wanted, call.throughNumber()));
+            } catch (Refusal unknown) {
+                return new Notice.Refused(caller.id(), unknown.code(), unknown.detail());
+            }
+        });
     }
 
     private void sum(Caller caller, Call.SumPositions call) {
@@ -115,17 +157,26 @@ public final class PositionReads {
     }
 
     private void beginSum(Caller caller, Call.SumPositions call) {
-        PositionView view = committed.positions(call.trader());
+        PositionView view = committed.positions(call.holder());
         Desk desk = committed.desk();
         long version = committed.version();
 
+        List<String> contracts = !call.contract().isEmpty()
+                ? List.of(call.contract())
+                : Holders.isCustomer(call.holder())
+                        ? view.contractsOf(call.holder(), "", Integer.MAX_VALUE)
+                        : committed.heldContracts();
         withMarks(
-                call.contract().isEmpty() ? committed.heldContracts() : List.of(call.contract()),
+                contracts,
                 found -> worker.execute(() -> {
                     Notice answer = summed(
                             caller.id(),
                             () -> new Notice.PositionsAre(
-                                    caller.id(), call.by().sum(view, desk, found), view.retired(), version));
+                                    caller.id(),
+                                    call.by().sum(view, desk, found),
+                                    List.of(),
+                                    view.retired(desk),
+                                    version));
                     loop.execute(() -> {
                         sums.remove();
                         caller.tellLazily(() -> answer);

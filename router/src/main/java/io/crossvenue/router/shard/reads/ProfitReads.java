@@ -96,7 +96,7 @@ final class ProfitReads {
     }
 
     private static long profit(Held held, Desk desk, Map<String, Long> marks) {
-        long micros = held.view.retired().realizedMicros();
+        long micros = held.view.retired(desk).realizedMicros();
         for (String contract : held.contracts()) {
             TraderPosition position = Objects.requireNonNull(held.view.of(held.trader, contract));
             Valuation value = Valuation.of(

@@ -1,0 +1,33 @@
+package io.crossvenue.core.position;
+
+import io.crossvenue.core.desk.Resolution;
+
+/**
+ * Work that is left to do for each customer in one contract. It is stored.
+ *
+ * @param paid for {@link Kind#SETTLE}, the results that the customers after {@code through} have been paid by
+ * @param due and those that the others have
+ * @param through the last customer that it has visited; empty at first
+ */
+public record Sweep(Kind kind, String contract, Resolution paid, Resolution due, String through) {
+    public enum Kind {
+        SETTLE(1),
+        RETIRE(8),
+        FORGET(4);
+
+        /** About how long it takes for one customer, beside the others. */
+        final int work;
+
+        Kind(int work) {
+            this.work = work;
+        }
+    }
+
+    Sweep(Kind kind, String contract) {
+        this(kind, contract, Resolution.NONE, Resolution.NONE, "");
+    }
+
+    Sweep at(String customer) {
+        return new Sweep(kind, contract, paid, due, customer);
+    }
+}
