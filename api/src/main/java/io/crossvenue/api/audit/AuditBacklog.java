@@ -2,12 +2,10 @@ package io.crossvenue.api.audit;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.PriorityQueue;
 import java.util.Queue;
 
 /**
@@ -23,60 +21,99 @@ final class AuditBacklog {
     private static final int ENTRY_BYTES = 256;
     private static final int BATCH_BYTES = 32 << 10;
 
-    private final Map<String, Queue<AuditEntry>> waiting = new LinkedHashMap<>();
-    private final Map<String, Long> bytesBySender = new HashMap<>();
-    private final Map<String, Long> spentNs = new HashMap<>();
+    private final Map<String, Sender> senders = new HashMap<>();
+    private final Queue<Sender> waiting = new PriorityQueue<>();
+    /** The last batch's senders are still being charged, so they are not among the waiting. */
+    private final List<Sender> lastServed = new ArrayList<>();
+
     private long freeBytes = BYTES_MAX;
+    private long arrivals;
+    private int size;
+
+    /** An entry whose turn has come. */
+    record Turn(AuditEntry entry, Sender sender) {}
+
+    /** One sender's entries, and the time that the writer has spent on its last ones. */
+    static final class Sender implements Comparable<Sender> {
+        final String name;
+        private final Queue<AuditEntry> entries = new ArrayDeque<>(2);
+        private long bytes;
+        private long spentNs;
+        private long arrival;
+        private boolean served;
+
+        private Sender(String name) {
+            this.name = name;
+        }
+
+        /** Some texts take far longer to search for keys than others of their size. Call it before asking for the next batch. */
+        void charge(long ns) {
+            spentNs += ns;
+        }
+
+        @Override
+        public int compareTo(Sender other) {
+            return spentNs == other.spentNs
+                    ? Long.compare(arrival, other.arrival)
+                    : Long.compare(spentNs, other.spentNs);
+        }
+    }
 
     /** Returns whether the entry was taken, whole or shortened. */
-    synchronized boolean offer(AuditEntry whole) {
-        String sender = whole.sender();
-        long held = bytesBySender.getOrDefault(sender, 0L);
-        AuditEntry entry = held + weight(whole) <= freeBytes / WHOLE_SHARE
+    synchronized boolean offer(String name, AuditEntry whole) {
+        Sender sender = senders.computeIfAbsent(name, Sender::new);
+        AuditEntry entry = sender.bytes + weight(whole) <= freeBytes / WHOLE_SHARE
                 ? whole
                 : whole.details().shorten(whole);
-        if (held + weight(entry) > freeBytes) {
+        if (sender.bytes + weight(entry) > freeBytes) {
             return false;
         }
-        waiting.computeIfAbsent(sender, first -> new ArrayDeque<>()).add(entry);
-        count(sender, weight(entry));
+        if (sender.entries.isEmpty() && !sender.served) {
+            queue(sender);
+        }
+        sender.entries.add(entry);
+        sender.bytes += weight(entry);
+        freeBytes -= weight(entry);
+        size++;
         return true;
     }
 
-    /** Removes the oldest entries of each sender, beginning with the sender who has had least of the writer's time. */
-    synchronized List<AuditEntry> nextBatch() {
-        List<String> senders = new ArrayList<>(waiting.keySet());
-        senders.sort(Comparator.comparingLong(sender -> spentNs.getOrDefault(sender, 0L)));
-        List<AuditEntry> batch = new ArrayList<>();
-        long enough = freeBytes + BATCH_BYTES;
-        for (int next = 0; freeBytes < enough && next < senders.size(); next++) {
-            String sender = senders.get(next);
-            Queue<AuditEntry> own = Objects.requireNonNull(waiting.remove(sender));
-            while (freeBytes < enough && !own.isEmpty()) {
-                count(sender, -weight(own.element()));
-                batch.add(own.remove());
-            }
-            if (own.isEmpty()) {
-                spentNs.remove(sender);
-            } else {
-                waiting.put(sender, own);
+    /**
+     * Removes the oldest entries of each sender, beginning with the sender who has had least of the writer's time. A batch that
+     * takes a sender's last entry clears its earlier charges.
+     */
+    synchronized List<Turn> nextBatch() {
+        for (Sender sender : lastServed) {
+            sender.served = false;
+            if (!sender.entries.isEmpty()) {
+                queue(sender);
             }
         }
+        lastServed.clear();
+        List<Turn> batch = new ArrayList<>();
+        for (long enough = freeBytes + BATCH_BYTES; freeBytes < enough && !waiting.isEmpty(); ) {
+            Sender sender = waiting.remove();
+            while (freeBytes < enough && !sender.entries.isEmpty()) {
+                AuditEntry entry = sender.entries.remove();
+                sender.bytes -= weight(entry);
+                freeBytes += weight(entry);
+                batch.add(new Turn(entry, sender));
+            }
+            sender.spentNs = sender.entries.isEmpty() ? 0 : sender.spentNs;
+            sender.served = true;
+            lastServed.add(sender);
+        }
+        size -= batch.size();
         return batch;
     }
 
-    /** Some texts take far longer to search for keys than others of their size. A batch that takes a sender's last entry clears its earlier charges. */
-    synchronized void charge(String sender, long ns) {
-        spentNs.merge(sender, ns, Long::sum);
-    }
-
     synchronized int size() {
-        return waiting.values().stream().mapToInt(Queue::size).sum();
+        return size;
     }
 
-    private void count(String sender, long bytes) {
-        bytesBySender.merge(sender, bytes, Long::sum);
-        freeBytes -= bytes;
+    private void queue(Sender sender) {
+        sender.arrival = arrivals++;
+        waiting.add(sender);
     }
 
     private static long weight(AuditEntry entry) {

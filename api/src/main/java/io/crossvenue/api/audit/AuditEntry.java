@@ -4,7 +4,6 @@ import io.crossvenue.api.json.DeskJson;
 import io.crossvenue.api.json.JsonOut;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.Trader;
-import java.util.function.UnaryOperator;
 
 /**
  * One line of the audit trail, before it is written.
@@ -27,7 +26,7 @@ public record AuditEntry(
 
     /** Writes the rest of the line, on the trail's thread. All text from a client must pass through {@code scrub}. */
     public interface Details {
-        void write(JsonOut out, UnaryOperator<String> scrub);
+        void write(JsonOut out, Scrubber scrub);
 
         /** The entry that has these details, without whatever can be long in them. */
         default AuditEntry shorten(AuditEntry whole) {
@@ -50,12 +49,15 @@ public record AuditEntry(
         return trader != null ? trader.name() : keyHash.equals(RESCUE_KEY) ? RESCUE_KEY : "";
     }
 
-    void write(JsonOut out, KeyScrubber keys) {
+    /** @param sender as {@link #sender} gave it */
+    void write(JsonOut out, String sender, KeyScrubber keys) {
         keys.noteUse(usedKey, desk);
-        out.time("time", atMicros).text("event", event).textIfAny("trader", sender());
-        if (!keyHash.isEmpty() && !keyHash.equals(RESCUE_KEY) && (knowsKey() || desk.revision() == 0)) {
+        out.time("time", atMicros).text("event", event).textIfAny("trader", sender);
+        if (!keyHash.isEmpty()
+                && !keyHash.equals(RESCUE_KEY)
+                && (!sender.isEmpty() || knowsKey() || desk.revision() == 0)) {
             out.text("keyId", DeskJson.keyId(keyHash));
         }
-        details.write(out.text("address", address), text -> keys.scrub(text, desk));
+        details.write(out.text("address", address), (text, pasted) -> keys.scrub(text, pasted, desk));
     }
 }

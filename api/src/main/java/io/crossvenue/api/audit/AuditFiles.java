@@ -1,8 +1,8 @@
 package io.crossvenue.api.audit;
 
+import io.crossvenue.api.json.JsonLines;
 import io.crossvenue.api.json.JsonOut;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import io.vertx.core.buffer.Buffer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -54,6 +54,7 @@ public final class AuditFiles implements AuditTrail, AutoCloseable {
     private final LongSupplier clockMicros;
     private final LongSupplier nowNs;
     private final KeyScrubber keys = new KeyScrubber(this::turnIsLate);
+    private final JsonLines lines = new JsonLines();
     private final AuditBacklog backlog = new AuditBacklog();
     private final Map<Object, AuditEntry> unfinished = new ConcurrentHashMap<>();
     private final AtomicInteger keyless = new AtomicInteger();
@@ -100,7 +101,8 @@ public final class AuditFiles implements AuditTrail, AutoCloseable {
 
     @Override
     public void add(AuditEntry entry) {
-        if ((entry.sender().isEmpty() && keyless.incrementAndGet() > KEYLESS_MAX) || !backlog.offer(entry)) {
+        String sender = entry.sender();
+        if ((sender.isEmpty() && keyless.incrementAndGet() > KEYLESS_MAX) || !backlog.offer(sender, entry)) {
             drop(entry);
         }
     }
@@ -162,7 +164,7 @@ public final class AuditFiles implements AuditTrail, AutoCloseable {
         }
         int left = backlog.size();
         do {
-            List<AuditEntry> batch = backlog.nextBatch();
+            List<AuditBacklog.Turn> batch = backlog.nextBatch();
             left -= batch.size();
             writeBatch(batch, last && left <= 0);
         } while (left > 0);
@@ -172,19 +174,17 @@ public final class AuditFiles implements AuditTrail, AutoCloseable {
         return nowNs.getAsLong() - turnBeganNs > COSTLY_SEARCHES_NS;
     }
 
-    private void writeBatch(List<AuditEntry> entries, boolean last) {
+    private void writeBatch(List<AuditBacklog.Turn> entries, boolean last) {
         Gap dropped = gap.getAndSet(Gap.NONE);
         try {
-            Buffer lines = lines(entries, dropped, last);
-            if (lines.length() > 0) {
-                append(lines);
-            }
+            render(entries, dropped, last);
+            append(lines.bytes());
             if (last || nowNs.getAsLong() - syncedAtNs >= SYNC_EVERY_NS) {
                 sync();
             }
         } catch (IOException | RuntimeException e) {
             gap.accumulateAndGet(dropped, Gap::plus);
-            entries.forEach(this::drop);
+            entries.forEach(turn -> drop(turn.entry()));
             if (!failing) {
                 LOG.error("The audit trail has a gap from now on: {}", e.toString());
             }
@@ -205,52 +205,52 @@ public final class AuditFiles implements AuditTrail, AutoCloseable {
         syncedAtNs = nowNs.getAsLong();
     }
 
-    private Buffer lines(List<AuditEntry> entries, Gap dropped, boolean last) throws IOException {
-        Buffer lines = Buffer.buffer();
+    private void render(List<AuditBacklog.Turn> entries, Gap dropped, boolean last) throws IOException {
+        lines.clear();
         if (!started) {
             if (!isAsTheLastRunLeftIt()) {
                 note(
-                        lines,
                         "gap",
                         out -> out.text(
                                 "why",
                                 "the last run did not stop cleanly or could not write, or its files were restored from a copy, so requests may be missing"));
             }
-            note(lines, "start", out -> {});
+            note("start", out -> {});
         }
-        for (AuditEntry entry : entries) {
-            long startNs = nowNs.getAsLong();
-            lines.appendBuffer(JsonOut.render(entry, (out, each) -> each.write(out, keys)))
-                    .appendString("\n");
-            backlog.charge(entry.sender(), nowNs.getAsLong() - startNs);
+        long startNs = nowNs.getAsLong();
+        for (AuditBacklog.Turn turn : entries) {
+            lines.add(turn, (out, each) -> each.entry().write(out, each.sender().name, keys));
+            long endNs = nowNs.getAsLong();
+            turn.sender().charge(endNs - startNs);
+            startNs = endNs;
         }
         if (dropped.lines > 0) {
             note(
-                    lines,
                     "gap",
                     out -> out.number("lines", dropped.lines)
                             .time("from", dropped.fromMicros)
                             .time("to", dropped.toMicros));
         }
         if (last) {
-            note(lines, "stop", out -> {});
+            note("stop", out -> {});
         }
-        return lines;
     }
 
-    private void note(Buffer lines, String event, Consumer<JsonOut> fields) {
-        lines.appendBuffer(JsonOut.render(
-                        event,
-                        (out, name) -> fields.accept(
-                                out.time("time", clockMicros.getAsLong()).text("event", name))))
-                .appendString("\n");
+    private void note(String event, Consumer<JsonOut> fields) {
+        lines.add(
+                event,
+                (out, name) ->
+                        fields.accept(out.time("time", clockMicros.getAsLong()).text("event", name)));
     }
 
-    private void append(Buffer lines) throws IOException {
+    private void append(ByteBuffer bytes) throws IOException {
+        if (!bytes.hasRemaining()) {
+            return;
+        }
         LocalDateTime now = LocalDate.EPOCH.atStartOfDay().plus(clockMicros.getAsLong(), ChronoUnit.MICROS);
         FileChannel open = file != null && now.toLocalDate().equals(day) ? file : open(now);
-        for (ByteBuffer rest = ByteBuffer.wrap(lines.getBytes()); rest.hasRemaining(); ) {
-            open.write(rest);
+        while (bytes.hasRemaining()) {
+            open.write(bytes);
         }
         started = true;
         failing = false;

@@ -60,8 +60,10 @@ final class KeyPrints {
         }
     }
 
-    BitSet placesOfKeys(String text) {
-        BitSet keys = new BitSet();
+    void markKeys(String text, BitSet keys) {
+        if (byHashOfStart.isEmpty()) {
+            return;
+        }
         int start = 0;
         for (int at = 0; at < text.length(); at++) {
             int from = at + 1 - Keys.LENGTH_MIN;
@@ -70,7 +72,6 @@ final class KeyPrints {
                 keys.set(from, from + lengthOfKeyAt(text, from));
             }
         }
-        return keys;
     }
 
     /** A key that is cut short counts too, since an error quotes only the start of a long value. */

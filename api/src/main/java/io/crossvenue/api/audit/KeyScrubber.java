@@ -4,6 +4,7 @@ import io.crossvenue.config.Keys;
 import io.crossvenue.core.desk.Desk;
 import java.util.BitSet;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
@@ -14,7 +15,9 @@ import java.util.regex.Pattern;
  */
 final class KeyScrubber {
     private static final String HIDDEN = "[a key]";
-    private static final Pattern ISSUED_KEY = Pattern.compile("cv_[0-9a-f]{16,}");
+    private static final String ISSUED_PREFIX = "cv_";
+    private static final int ISSUED_DIGITS_MIN = 16;
+    private static final Pattern ISSUED_KEY = Pattern.compile(ISSUED_PREFIX + "[0-9a-f]{" + ISSUED_DIGITS_MIN + ",}");
     /** An operator may try to set a key with either, and no desk knows that key yet. */
     private static final Pattern KEY_FIELD =
             Pattern.compile("(\"key(?:Hash)?\"\\s*:\\s*\")(?:\\\\[^\1]|[^\"\\\\\1])++");
@@ -32,29 +35,42 @@ final class KeyScrubber {
 
     /** Only a valid key is learnt, or anyone could have ordinary words hidden. */
     void noteUse(String key, Desk desk) {
-        if (key.length() >= Keys.LENGTH_MIN && usedHashes.size() < USED_MAX) {
+        if (key.length() >= Keys.LENGTH_MIN && usedHashes.size() < USED_MAX && !isIssued(key)) {
             String hash = Keys.hash(key);
-            if (desk.traderWithKeyHash(hash) != null
-                    && usedHashes.add(hash)
-                    && !ISSUED_KEY.matcher(key).matches()) {
+            if (desk.traderWithKeyHash(hash) != null && usedHashes.add(hash)) {
                 used.add(key);
             }
         }
     }
 
+    /** It is asked for every line, and {@link #ISSUED_KEY} would take as long as the rest of one. */
+    private static boolean isIssued(String key) {
+        int at = ISSUED_PREFIX.length();
+        while (at < key.length() && HexFormat.isHexDigit(key.charAt(at)) && !Character.isUpperCase(key.charAt(at))) {
+            at++;
+        }
+        return at == key.length() && at >= ISSUED_PREFIX.length() + ISSUED_DIGITS_MIN && key.startsWith(ISSUED_PREFIX);
+    }
+
     String scrub(String text, Desk desk) {
+        return scrub(text, text, desk);
+    }
+
+    /** See {@link Scrubber#apply(String, String)}. */
+    String scrub(String text, String pasted, Desk desk) {
         // A body in UTF-16 has zeros between its characters.
         String plain = text.replace("\0", "");
-        BitSet keys = words.placesOfKeys(plain, desk);
-        keys.or(used.placesOfKeys(plain));
+        BitSet keys = new BitSet();
+        words.markKeys(pasted.replace("\0", ""), desk, keys);
+        used.markKeys(plain, keys);
         // Every search reads the whole text, since what one hides may be the sign that another looks for.
         if (plain.contains("\"key")) {
             KEY_FIELD.matcher(plain).results().forEach(field -> keys.set(field.end(1), field.end()));
         }
-        if (plain.contains("cv_")) {
+        if (plain.contains(ISSUED_PREFIX)) {
             ISSUED_KEY.matcher(plain).results().forEach(key -> keys.set(key.start(), key.end()));
         }
-        return without(keys, plain);
+        return keys.isEmpty() ? plain : without(keys, plain);
     }
 
     private static String without(BitSet keys, String text) {

@@ -5,6 +5,7 @@ import io.crossvenue.core.desk.Desk;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HexFormat;
@@ -14,26 +15,14 @@ import java.util.WeakHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 
 /**
  * Finds valid keys by their hashes alone. It hashes every part of every word that is as long as a key can be. A text
  * of many long words is searched only while there is time, and the words that are left are hidden.
  */
 final class KeyWords {
-    /** In JSON, a quote that begins or ends a string also ends a word. */
-    private static final Pattern WORD_IN_JSON =
-            Pattern.compile("(?:\\\\[!-~]|[!#-~]|(?<![{\\[,:\\s])\"(?![}\\],:\\s]|$)){" + Keys.LENGTH_MIN + ",}+");
-
-    private static final Pattern WORD = Pattern.compile("[!-~]{" + Keys.LENGTH_MIN + ",}+");
-
-    /** A key that came in as a hash may have spaces, and is found only as a whole value. */
-    private static final Pattern VALUE = Pattern.compile("[^\"'\1&=]{" + Keys.LENGTH_MIN + ",}+");
-
     private static final List<Pattern> ESCAPES =
             List.of(Pattern.compile("%(\\p{XDigit}{2})"), Pattern.compile("\\\\u00(\\p{XDigit}{2})|\\\\([\"\\\\/])"));
-
-    private static final Pattern JSON = Pattern.compile("\\s*(?:\\{|\\[\\s*[{\"])");
 
     /** A text gets these tries however late it is. They cover an order with the longest ids, and a full batch with UUIDs. */
     private static final int SURE_TRIES = 4_000;
@@ -43,12 +32,25 @@ final class KeyWords {
     /** A word that needs more is hidden at once. No valid request has one that needs half as many. */
     private static final int WORD_TRIES_MAX = 1_000_000;
 
+    /** Traders repeat their contracts and accounts, and each FIX report repeats its order's id. */
+    private static final int HARMLESS_WORDS_MAX = 1 << 12;
+
+    private static final int HARMLESS_LENGTH_MAX = 128;
+
+    private static final int HASH_START_DIGITS = 5;
+
     private final BooleanSupplier late;
 
     /** How the hashes of valid keys begin. It spares nearly every try the spelling of its hash. */
     private final BitSet hashStarts = new BitSet();
 
     private final Set<Desk> desksInHashStarts = Collections.newSetFromMap(new WeakHashMap<>());
+
+    /** How the hashes begin of recent words that hold no key of {@link #desk}. */
+    private final long[] harmless = new long[HARMLESS_WORDS_MAX];
+
+    private Desk desk = Desk.EMPTY;
+    private long sureTries;
 
     /** @param places where each character begins in the text, and then where the last ends */
     @SuppressWarnings("ArrayRecordComponent") // Nobody changes them.
@@ -66,53 +68,91 @@ final class KeyWords {
         this.late = late;
     }
 
-    BitSet placesOfKeys(String text, Desk desk) {
+    /** Marks the places of this desk's keys in the text. */
+    void markKeys(String text, Desk ofText, BitSet keys) {
+        use(ofText);
+        sureTries = SURE_TRIES + (long) SURE_TRIES_FOR_A_CHARACTER * text.length();
+        TextParts.eachWord(text, (from, to) -> searchUnlessHarmless(text.substring(from, to), from, keys));
+        // A key that came in as a hash may have spaces, and is found only as a whole value.
+        TextParts.eachValue(text, (from, to) -> {
+            byte[] value = text.substring(from, to).replace('+', ' ').getBytes(StandardCharsets.UTF_8);
+            if (isKey(value, 0, value.length)) {
+                keys.set(from, to);
+            }
+        });
+    }
+
+    private void use(Desk other) {
+        if (other.equals(desk)) {
+            return;
+        }
+        desk = other;
+        Arrays.fill(harmless, 0);
         if (desksInHashStarts.add(desk)) {
             desk.traders().stream()
                     .flatMap(trader -> trader.keyHashes().stream())
-                    .filter(hash -> hash.length() >= 4 && hash.chars().allMatch(HexFormat::isHexDigit))
-                    .forEach(hash -> hashStarts.set(HexFormat.fromHexDigits(hash, 0, 4)));
+                    .filter(hash ->
+                            hash.length() >= HASH_START_DIGITS && hash.chars().allMatch(HexFormat::isHexDigit))
+                    .forEach(hash -> hashStarts.set(HexFormat.fromHexDigits(hash, 0, HASH_START_DIGITS)));
         }
-        BitSet keys = new BitSet();
-        long sureTries = SURE_TRIES + (long) SURE_TRIES_FOR_A_CHARACTER * text.length();
-        Matcher word = (JSON.matcher(text).lookingAt() ? WORD_IN_JSON : WORD).matcher(text);
-        while (word.find()) {
-            List<Reading> readings = readings(word.group(), word.start());
-            long tries = readings.stream().mapToLong(Reading::tries).sum();
-            if (tries > sureTries && (tries > WORD_TRIES_MAX || late.getAsBoolean())) {
-                keys.set(word.start(), word.end());
-            } else {
-                sureTries -= tries;
-                readings.forEach(reading -> markKeys(reading, desk, keys));
-            }
-        }
-        VALUE.matcher(text)
-                .results()
-                .filter(value -> desk.traderWithKeyHash(Keys.hash(value.group().replace('+', ' '))) != null)
-                .forEach(value -> keys.set(value.start(), value.end()));
-        return keys;
     }
 
-    private void markKeys(Reading reading, Desk desk, BitSet keys) {
+    private void searchUnlessHarmless(String word, int start, BitSet keys) {
+        if (word.length() > HARMLESS_LENGTH_MAX) {
+            searchWord(word, start, keys);
+            return;
+        }
+        long print = ByteBuffer.wrap(Keys.digest(word.getBytes(StandardCharsets.ISO_8859_1), 0, word.length()))
+                .getLong();
+        int place = (int) print & (HARMLESS_WORDS_MAX - 1);
+        if (harmless[place] != print) {
+            searchWord(word, start, keys);
+            harmless[place] = keys.nextSetBit(start) < 0 ? print : 0;
+        }
+    }
+
+    private void searchWord(String word, int start, BitSet keys) {
+        List<Reading> readings = readings(word, start);
+        long tries = 0;
+        for (Reading reading : readings) {
+            tries += reading.tries();
+        }
+        if (tries > sureTries && (tries > WORD_TRIES_MAX || late.getAsBoolean())) {
+            keys.set(start, start + word.length());
+            return;
+        }
+        sureTries -= tries;
+        for (Reading reading : readings) {
+            searchParts(reading, keys);
+        }
+    }
+
+    private void searchParts(Reading reading, BitSet keys) {
         byte[] word = reading.word.getBytes(StandardCharsets.ISO_8859_1);
         for (int from = 0; from < word.length; from++) {
             for (int to = from + Keys.LENGTH_MIN; to <= Math.min(from + Keys.LENGTH_MAX, word.length); to++) {
-                byte[] hash = Keys.digest(word, from, to);
-                if (hashStarts.get(ByteBuffer.wrap(hash).getChar())
-                        && desk.traderWithKeyHash(HexFormat.of().formatHex(hash)) != null) {
+                if (isKey(word, from, to)) {
                     keys.set(reading.places[from], reading.places[to]);
                 }
             }
         }
     }
 
+    private boolean isKey(byte[] text, int from, int to) {
+        byte[] hash = Keys.digest(text, from, to);
+        return hashStarts.get(ByteBuffer.wrap(hash).getInt() >>> (Integer.SIZE - 4 * HASH_START_DIGITS))
+                && desk.traderWithKeyHash(HexFormat.of().formatHex(hash)) != null;
+    }
+
     /** The word as it stands, and then without each kind of escape that it has. */
     private static List<Reading> readings(String word, int start) {
         List<Reading> readings = new ArrayList<>();
-        readings.add(new Reading(
-                word, IntStream.rangeClosed(start, start + word.length()).toArray()));
+        int[] places = new int[word.length() + 1];
+        Arrays.setAll(places, at -> start + at);
+        readings.add(new Reading(word, places));
         for (Pattern escapes : ESCAPES) {
-            if (escapes.matcher(word).find()) {
+            if ((word.indexOf('%') >= 0 || word.indexOf('\\') >= 0)
+                    && escapes.matcher(word).find()) {
                 readings.add(unescaped(word, start, escapes.matcher(word)));
             }
         }

@@ -2,13 +2,12 @@ package io.crossvenue.api.fix;
 
 import io.crossvenue.api.ApiThread;
 import io.crossvenue.api.audit.AuditEntry;
+import io.crossvenue.api.audit.Scrubber;
 import io.crossvenue.api.fix.session.AcceptorSession;
 import io.crossvenue.fix.FixFields;
 import io.crossvenue.fix.Tag;
 import io.crossvenue.router.front.Front;
 import java.nio.charset.StandardCharsets;
-import java.util.Set;
-import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -17,7 +16,7 @@ final class SessionAudit {
     private static final String CHANGES = "DFGq";
     private static final String ANSWERS = "389jr";
     private static final int NEW_PASSWORD = 925;
-    private static final Set<Integer> SECRET = Set.of(Tag.PASSWORD, NEW_PASSWORD, Tag.RAW_DATA);
+    private static final String TEXT_FIELD = "\1" + Tag.TEXT + "=";
     private static final Pattern TEXT = Pattern.compile("(?<=(?:^|\1)" + Tag.TEXT + "=)[^\1]+");
     private static final Pattern QUOTATION = Pattern.compile("(?<!\\w)'(?:.*'|.*)", Pattern.DOTALL);
 
@@ -41,7 +40,10 @@ final class SessionAudit {
         if (CHANGES.indexOf(message.type()) >= 0) {
             anyChange = true;
             FixFields kept = message.copy();
-            add("fix-request", kept.length(), (out, scrub) -> out.text("terms", shown(scrub.apply(text(kept)))));
+            add(
+                    "fix-request",
+                    kept.length(),
+                    (out, scrub) -> out.text("terms", shown(scrubbed(text(kept), false, scrub))));
         }
     }
 
@@ -58,6 +60,10 @@ final class SessionAudit {
                 .add(new AuditEntry(front.clockMicros(), event, front.desk(), keyHash, key, address, bytes, details));
     }
 
+    private static String scrubbed(String message, boolean ours, Scrubber scrub) {
+        return scrub.apply(message, PastedText.of(message, ours));
+    }
+
     /** It follows the scrubbing, since a key may hold a bar. */
     private static String shown(String fields) {
         return fields.replace('\1', '|');
@@ -67,7 +73,7 @@ final class SessionAudit {
         StringBuilder text = new StringBuilder(message.length());
         for (int position = 0; position < message.size(); position++) {
             int tag = message.tagAt(position);
-            if (!SECRET.contains(tag)) {
+            if (tag != Tag.PASSWORD && tag != NEW_PASSWORD && tag != Tag.RAW_DATA) {
                 text.append(tag).append('=').append(message.valueAt(position)).append('\1');
             }
         }
@@ -78,12 +84,16 @@ final class SessionAudit {
      * No hash finds a part of a key. A Text can have one where it quotes a part of a field, or where it was cut to fit. So it loses what
      * it quotes, which the request's line has, and its last word if it is full.
      */
-    private static String answer(String type, byte[] fields, UnaryOperator<String> scrub) {
+    private static String answer(String type, byte[] fields, Scrubber scrub) {
         String message = "35=" + type + "\1" + new String(fields, StandardCharsets.UTF_8);
+        String scrubbed = scrubbed(message, true, scrub);
+        if (!scrubbed.contains(TEXT_FIELD)) {
+            return shown(scrubbed);
+        }
         boolean full = TEXT.matcher(new String(fields, StandardCharsets.ISO_8859_1))
                 .results()
                 .anyMatch(text -> text.group().length() >= FULL_TEXT_BYTES);
-        return shown(TEXT.matcher(scrub.apply(message)).replaceAll(text -> {
+        return shown(TEXT.matcher(scrubbed).replaceAll(text -> {
             String whole = full ? text.group().substring(0, text.group().lastIndexOf(' ') + 1) + "..." : text.group();
             return Matcher.quoteReplacement(QUOTATION.matcher(whole).replaceFirst("'...'"));
         }));

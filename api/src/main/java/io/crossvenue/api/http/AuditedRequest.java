@@ -1,18 +1,12 @@
 package io.crossvenue.api.http;
 
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonGenerator;
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonToken;
 import io.crossvenue.api.audit.AuditEntry;
+import io.crossvenue.api.audit.Scrubber;
+import io.crossvenue.api.json.JsonGist;
 import io.crossvenue.api.json.JsonOut;
 import io.crossvenue.api.json.Words;
-import java.io.IOException;
-import java.io.StringWriter;
-import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Set;
-import java.util.function.UnaryOperator;
 
 /**
  * An HTTP request and its answer, for the audit trail.
@@ -24,7 +18,6 @@ import java.util.function.UnaryOperator;
 record AuditedRequest(String method, String uri, byte[] terms, HttpAnswer answer, boolean keepsDetail)
         implements AuditEntry.Details {
     private static final int SHORT_ANSWER_BYTES = 4 << 10;
-    private static final JsonFactory JSON = new JsonFactory();
 
     /** No other field of an answer is kept. The rest would be long, and one holds a new key. */
     private static final Set<String> KEPT = Set.of(
@@ -52,7 +45,7 @@ record AuditedRequest(String method, String uri, byte[] terms, HttpAnswer answer
     }
 
     @Override
-    public void write(JsonOut out, UnaryOperator<String> scrub) {
+    public void write(JsonOut out, Scrubber scrub) {
         String body = new String(terms, StandardCharsets.UTF_8);
         String keptUri = scrub.apply(uri);
         String keptBody = scrub.apply(body);
@@ -73,23 +66,6 @@ record AuditedRequest(String method, String uri, byte[] terms, HttpAnswer answer
     }
 
     private String gistOfAnswer(boolean withDetail) {
-        StringWriter gist = new StringWriter();
-        try (JsonParser in = JSON.createParser(answer.body().getBytes());
-                JsonGenerator out = JSON.createGenerator(gist)) {
-            // An order has nothing that is kept after its version. Closing the generator ends the object.
-            while (in.nextToken() != null
-                    && !("createdAt".equals(in.currentName())
-                            && in.getParsingContext().getNestingDepth() == 1)) {
-                if (in.currentToken() == JsonToken.FIELD_NAME && !keeps(in.currentName(), withDetail)) {
-                    in.nextToken();
-                    in.skipChildren();
-                } else {
-                    out.copyCurrentEvent(in);
-                }
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-        return gist.toString();
+        return JsonGist.of(answer.body(), field -> keeps(field, withDetail));
     }
 }

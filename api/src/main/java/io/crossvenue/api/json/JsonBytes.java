@@ -2,6 +2,7 @@ package io.crossvenue.api.json;
 
 import io.crossvenue.core.money.Dollars;
 import io.vertx.core.buffer.Buffer;
+import java.nio.ByteBuffer;
 import java.time.LocalDate;
 import java.util.Arrays;
 
@@ -29,6 +30,10 @@ final class JsonBytes {
         Buffer taken = Buffer.buffer(end - start).appendBytes(bytes, start, end - start);
         dropFrom(start);
         return taken;
+    }
+
+    ByteBuffer view() {
+        return ByteBuffer.wrap(bytes, 0, end);
     }
 
     void dropFrom(int start) {

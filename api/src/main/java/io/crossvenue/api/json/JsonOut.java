@@ -15,11 +15,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class JsonOut {
     /** Only spare room: it is empty between calls. */
-    private static final ThreadLocal<JsonOut> OF_THREAD = ThreadLocal.withInitial(JsonOut::new);
+    private static final ThreadLocal<JsonOut> OF_THREAD = ThreadLocal.withInitial(() -> new JsonOut(new JsonBytes()));
 
-    private final JsonBytes json = new JsonBytes();
+    private final JsonBytes json;
 
-    private JsonOut() {}
+    JsonOut(JsonBytes json) {
+        this.json = json;
+    }
 
     /** Writes the fields of one object. */
     @FunctionalInterface
@@ -157,7 +159,7 @@ public final class JsonOut {
         return closed(']');
     }
 
-    private <T> JsonOut braced(T value, Shape<T> shape) {
+    <T> JsonOut braced(T value, Shape<T> shape) {
         json.mark('{');
         shape.write(this, value);
         return closed('}');

@@ -14,15 +14,15 @@ class AuditBacklogTest {
     @Test
     void aSenderWhoseLinesAreSlowToWriteWaitsUntilTheOthersHaveHadAsLong() {
         for (int n = 0; n < 20; n++) {
-            backlog.offer(batchFilledBy(SLOW));
-            backlog.offer(batchFilledBy(QUICK));
+            offerABatch(SLOW);
+            offerABatch(QUICK);
         }
         StringBuilder turns = new StringBuilder();
 
         for (int turn = 0; turn < 12; turn++) {
-            String sender = backlog.nextBatch().get(0).sender();
-            backlog.charge(sender, sender.equals(SLOW) ? 95 : 10);
-            turns.append(sender.equals(SLOW) ? 'S' : 'q');
+            AuditBacklog.Sender sender = backlog.nextBatch().get(0).sender();
+            sender.charge(sender.name.equals(SLOW) ? 95 : 10);
+            turns.append(sender.name.equals(SLOW) ? 'S' : 'q');
         }
 
         assertThat(turns).hasToString("SqqqqqqqqqqS");
@@ -31,19 +31,19 @@ class AuditBacklogTest {
     @Test
     void aSenderWhoHasLongKeptUpIsNotBehindANewcomer() {
         for (int n = 0; n < 100; n++) {
-            backlog.offer(batchFilledBy(QUICK));
-            backlog.charge(backlog.nextBatch().get(0).sender(), 10);
+            offerABatch(QUICK);
+            backlog.nextBatch().get(0).sender().charge(10);
         }
-        backlog.offer(batchFilledBy(SLOW));
-        backlog.offer(batchFilledBy(SLOW));
-        backlog.offer(batchFilledBy(QUICK));
+        offerABatch(SLOW);
+        offerABatch(SLOW);
+        offerABatch(QUICK);
 
-        backlog.charge(backlog.nextBatch().get(0).sender(), 95);
+        backlog.nextBatch().get(0).sender().charge(95);
 
-        assertThat(backlog.nextBatch()).map(AuditEntry::sender).containsExactly(QUICK);
+        assertThat(backlog.nextBatch()).map(turn -> turn.entry().sender()).containsExactly(QUICK);
     }
 
-    private static AuditEntry batchFilledBy(String sender) {
-        return new AuditEntry(0, "http", Desk.EMPTY, sender, "", "", 64 << 10, (out, scrub) -> {});
+    private void offerABatch(String sender) {
+        backlog.offer(sender, new AuditEntry(0, "http", Desk.EMPTY, sender, "", "", 64 << 10, (out, scrub) -> {}));
     }
 }

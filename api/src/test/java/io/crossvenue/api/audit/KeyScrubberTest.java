@@ -40,6 +40,15 @@ class KeyScrubberTest {
     }
 
     @Test
+    void aWordThatWasHarmlessIsHiddenOnceItHoldsAKeyAndEveryTimeAfter() {
+        String text = "a" + SHORT + "z";
+
+        assertThat(keys.scrub(text, Desk.EMPTY)).isEqualTo(text);
+        assertThat(keys.scrub(text + " " + text, DESK)).isEqualTo("a[a key]z a[a key]z");
+        assertThat(keys.scrub(text, DESK)).isEqualTo("a[a key]z");
+    }
+
+    @Test
     void aKeyThatBeginsWithAnotherIsHiddenWholeOrCutShort() {
         keys.noteUse(SHORT, DESK);
         keys.noteUse(LONG, DESK);

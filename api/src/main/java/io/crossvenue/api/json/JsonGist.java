@@ -1,0 +1,96 @@
+package io.crossvenue.api.json;
+
+import io.vertx.core.buffer.Buffer;
+import java.nio.charset.StandardCharsets;
+import java.util.function.Predicate;
+
+/** Cuts an object that {@link JsonOut} has written down to a few of its fields. It is no parser of others' JSON. */
+public final class JsonGist {
+    /** An order has nothing that is kept after its version, and the rest of it can be long. */
+    private static final String LAST_READ = "createdAt";
+
+    private final byte[] json;
+    private final Predicate<String> keeps;
+    /** What is kept moves to the front of the array, and ends here. */
+    private int kept;
+
+    private int at;
+
+    private JsonGist(byte[] json, Predicate<String> keeps) {
+        this.json = json;
+        this.keeps = keeps;
+    }
+
+    /** Keeps the fields with these names, at any depth, as long as those around them are kept too. */
+    public static String of(Buffer rendered, Predicate<String> keeps) {
+        JsonGist gist = new JsonGist(rendered.getBytes(), keeps);
+        gist.copyValue(true);
+        return new String(gist.json, 0, gist.kept, StandardCharsets.UTF_8);
+    }
+
+    private void copyValue(boolean outermost) {
+        if (at < json.length && json[at] == '{') {
+            copyObject(outermost);
+        } else if (at < json.length && json[at] == '[') {
+            do {
+                json[kept++] = json[at++];
+                copyValue(false);
+            } while (json[at] == ',');
+            json[kept++] = json[at++];
+        } else {
+            int from = at;
+            skipValue();
+            keep(from);
+        }
+    }
+
+    private void copyObject(boolean outermost) {
+        json[kept++] = json[at++];
+        int empty = kept;
+        while (json[at] != '}') {
+            at += json[at] == ',' ? 1 : 0;
+            int from = at;
+            skipText();
+            String name = new String(json, from + 1, at++ - from - 2, StandardCharsets.ISO_8859_1);
+            if (outermost && name.equals(LAST_READ)) {
+                break;
+            } else if (keeps.test(name)) {
+                if (kept > empty) {
+                    json[kept++] = ',';
+                }
+                keep(from);
+                copyValue(false);
+            } else {
+                skipValue();
+            }
+        }
+        json[kept++] = '}';
+        at++;
+    }
+
+    private void keep(int from) {
+        System.arraycopy(json, from, json, kept, at - from);
+        kept += at - from;
+    }
+
+    private void skipValue() {
+        for (int depth = 0; at < json.length; ) {
+            byte next = json[at];
+            if (next == '"') {
+                skipText();
+            } else if (depth == 0 && (next == ',' || next == '}' || next == ']')) {
+                return;
+            } else {
+                depth += next == '{' || next == '[' ? 1 : next == '}' || next == ']' ? -1 : 0;
+                at++;
+            }
+        }
+    }
+
+    private void skipText() {
+        do {
+            at += json[at] == '\\' ? 2 : 1;
+        } while (json[at] != '"');
+        at++;
+    }
+}
