@@ -55,6 +55,7 @@ final class BookWebSocket extends StreamSocket {
             bytes += text.length();
             write(text, true, true);
         }
+        flush();
         return bytes;
     }
 
@@ -63,18 +64,6 @@ final class BookWebSocket extends StreamSocket {
         if (!waiting.isEmpty() && writable()) {
             readers.giveTurn(this);
         }
-    }
-
-    /** Vert.x would queue 16 more messages behind a full channel, and those could not be replaced. */
-    @Override
-    public boolean writable() {
-        return super.writable() && channel.isWritable();
-    }
-
-    /** Nothing tells when a full channel has room again. */
-    @Override
-    void beat() {
-        writeSoon();
     }
 
     @Override

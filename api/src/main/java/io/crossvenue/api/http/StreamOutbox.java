@@ -51,6 +51,9 @@ final class StreamOutbox {
 
         void write(Buffer text, boolean first, boolean last);
 
+        /** Follows each turn of writing. */
+        default void flush() {}
+
         void failed(Throwable cause);
 
         /** About how much heap is still taken after a turn of writing. */
@@ -145,6 +148,7 @@ final class StreamOutbox {
                 bytes += writeFrame(current);
             }
         }
+        socket.flush();
         socket.waits(bytes());
     }
 

@@ -7,14 +7,9 @@ import io.crossvenue.core.RefusalCode;
 import io.crossvenue.platform.real.PendingConnections;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
-import io.netty.handler.flush.FlushConsolidationHandler;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.ServerWebSocket;
 import io.vertx.core.http.WebSocketFrame;
-import io.vertx.core.http.WebSocketFrameType;
-import io.vertx.core.http.impl.websocket.WebSocketFrameImpl;
-import io.vertx.core.internal.buffer.BufferInternal;
-import io.vertx.core.net.impl.VertxHandler;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -33,7 +28,6 @@ abstract class StreamSocket implements StreamOutbox.Socket {
     private static final short SILENT = 4408;
     static final short TOO_SLOW = 4429;
 
-    private static final int FLUSHES_JOINED_MAX = 256;
     private static final int WAITING_PONGS_MAX = 1_000;
     private static final int STALLED_SECONDS_MAX = 10;
     private static final int PING_SECONDS = 20;
@@ -44,7 +38,7 @@ abstract class StreamSocket implements StreamOutbox.Socket {
     final Channel channel;
     final HttpCall call;
     private final Pings pings;
-    private final UnsentFrames unsent;
+    private final FrameWriter frames;
 
     /** The kernel's own choice grows to megabytes, behind which a slow reader seems to have stopped and gets no ping. */
     private final int kernelBytes;
@@ -71,9 +65,10 @@ abstract class StreamSocket implements StreamOutbox.Socket {
         this.channel = HttpApi.channel(call.request().connection());
         this.call = call;
         this.pings = pings;
-        this.unsent = new UnsentFrames(
+        this.frames = new FrameWriter(
                 channel,
-                new StreamBacklog(capacity.unsentFrames(), call.trader().name()));
+                new StreamBacklog(capacity.unsentFrames(), call.trader().name()),
+                this::drained);
         this.kernelBytes = kernelBytes;
     }
 
@@ -104,24 +99,19 @@ abstract class StreamSocket implements StreamOutbox.Socket {
             return;
         }
         channel.config().setOption(ChannelOption.SO_SNDBUF, kernelBytes);
-        // Vert.x flushes each frame. This goes just below it, and so above TLS, which would make a record of each.
-        channel.pipeline()
-                .addBefore(
-                        channel.pipeline().context(VertxHandler.class).name(),
-                        null,
-                        new FlushConsolidationHandler(FLUSHES_JOINED_MAX, true));
-        opened.setWriteQueueMaxSize(2 * kernelBytes)
-                .drainHandler(unused -> {
-                    stalledSeconds = 0;
-                    pings.stillQueued();
-                    waitingPongs = 0;
-                    writeSoon();
-                })
-                .frameHandler(this::received)
+        frames.start(2 * kernelBytes);
+        opened.frameHandler(this::received)
                 .pongHandler(pong -> pings.answered())
                 .exceptionHandler(failure -> close(BROKEN, "the connection failed"))
                 .closeHandler(unused -> closed());
         checkKey();
+        writeSoon();
+    }
+
+    private void drained() {
+        stalledSeconds = 0;
+        pings.stillQueued();
+        waitingPongs = 0;
         writeSoon();
     }
 
@@ -135,15 +125,18 @@ abstract class StreamSocket implements StreamOutbox.Socket {
 
     @Override
     public boolean writable() {
-        return !stopped && socket != null && !socket.isClosed() && !socket.writeQueueFull();
+        return !stopped && socket != null && !socket.isClosed() && channel.isWritable();
     }
 
     @Override
     public void write(Buffer text, boolean first, boolean last) {
         stalledSeconds = 0;
-        WebSocketFrameType type = first ? WebSocketFrameType.TEXT : WebSocketFrameType.CONTINUATION;
-        WebSocketFrame frame = new WebSocketFrameImpl(type, ((BufferInternal) text).getByteBuf(), last);
-        unsent.add(text.length(), Objects.requireNonNull(socket).writeFrame(frame));
+        frames.write(text, first, last);
+    }
+
+    @Override
+    public void flush() {
+        frames.flush();
     }
 
     @Override
@@ -193,6 +186,7 @@ abstract class StreamSocket implements StreamOutbox.Socket {
         ServerWebSocket closing = socket;
         if (closing != null && !stopped) {
             stop();
+            frames.flush();
             closing.close(code, reason);
             apiThread.loop().schedule(CLOSING_NS, () -> PendingConnections.drop(channel));
         }
