@@ -22,7 +22,6 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 public final class JsonFields {
     private static final int DEPTH_MAX = 8;
     private static final int SCALE_MAX = 100;
-    private static final Pattern DECIMAL = Pattern.compile("-?([0-9]{1,30}(\\.[0-9]{1,30})?|\\.[0-9]{1,30})");
+    private static final int DIGITS_MAX = 30;
     private static final ObjectReader READER = JsonMapper.builder(JsonFactory.builder()
                     .streamReadConstraints(StreamReadConstraints.builder()
                             .maxNestingDepth(DEPTH_MAX)
@@ -44,6 +43,11 @@ public final class JsonFields {
 
     private final String path;
     private final JsonNode object;
+
+    private JsonFields(JsonNode checkedBody) {
+        path = "";
+        object = checkedBody;
+    }
 
     private JsonFields(String path, JsonNode object, List<String> known) {
         if (!object.isObject()) {
@@ -61,6 +65,10 @@ public final class JsonFields {
 
     /** Reads a body that may have only these fields. */
     public static JsonFields parse(byte[] body, List<String> known) {
+        JsonNode flat = FlatJson.read(body, known);
+        if (flat != null) {
+            return new JsonFields(flat);
+        }
         try {
             return new JsonFields("", READER.readTree(body), known);
         } catch (StreamConstraintsException e) {
@@ -93,8 +101,8 @@ public final class JsonFields {
     }
 
     private static boolean halvesAPair(String text) {
-        for (int at = 0; at < text.length(); at = text.offsetByCodePoints(at, 1)) {
-            if (Character.isSurrogate(text.charAt(at)) && Character.isBmpCodePoint(text.codePointAt(at))) {
+        for (int at = 0; at < text.length(); at++) {
+            if (Character.isSurrogate(text.charAt(at)) && Character.isBmpCodePoint(text.codePointAt(at++))) {
                 return true;
             }
         }
@@ -148,15 +156,15 @@ public final class JsonFields {
         if (!value.isNumber()) {
             throw invalid(path + name + " must be a number" + (value.isTextual() ? ", not a string" : ""));
         }
-        return Sizes.parse(path + name, number(name, value), least, Terms.SIZE_MAX);
+        return Sizes.parse(named(name), number(name, value), least, Terms.SIZE_MAX);
     }
 
     public int price(String name) {
-        return Dollars.price(path + name, decimal(name));
+        return Dollars.price(named(name), decimal(name));
     }
 
     public int limit(String name) {
-        return Dollars.limit(path + name, decimal(name));
+        return Dollars.limit(named(name), decimal(name));
     }
 
     public int priceOrZero(String name) {
@@ -164,15 +172,15 @@ public final class JsonFields {
     }
 
     public long micros(String name) {
-        return Dollars.micros(path + name, decimal(name));
+        return Dollars.micros(named(name), decimal(name));
     }
 
     public long time(String name) {
-        return Words.micros(path + name, text(name));
+        return Words.micros(named(name), text(name));
     }
 
     public <E extends Enum<E>> E choice(String name, Class<E> type) {
-        return Words.choice(path + name, text(name), type);
+        return Words.choice(named(name), text(name), type);
     }
 
     public <E extends Enum<E>> E choice(String name, E otherwise) {
@@ -212,10 +220,27 @@ public final class JsonFields {
         if (value.isNumber()) {
             return number(name, value);
         }
-        if (!value.isTextual() || !DECIMAL.matcher(value.textValue()).matches()) {
+        if (!value.isTextual() || !isDecimal(value.textValue())) {
             throw invalid(path + name + " must be a decimal in dollars, such as \"0.53\"");
         }
         return new BigDecimal(value.textValue());
+    }
+
+    /** A minus at most, and then digits, which may have a point anywhere but at their end. */
+    private static boolean isDecimal(String text) {
+        int from = text.startsWith("-") ? 1 : 0;
+        int point = text.indexOf('.');
+        return point < 0
+                ? isDigits(text, from, text.length())
+                : (point == from || isDigits(text, from, point)) && isDigits(text, point + 1, text.length());
+    }
+
+    private static boolean isDigits(String text, int from, int to) {
+        int at = from;
+        while (at < to && text.charAt(at) >= '0' && text.charAt(at) <= '9') {
+            at++;
+        }
+        return at == to && to > from && to - from <= DIGITS_MAX;
     }
 
     /** A huge exponent is cheap to send and dear to compute with. */
@@ -227,10 +252,15 @@ public final class JsonFields {
         return number;
     }
 
+    private String named(String name) {
+        return path.isEmpty() ? name : path + name;
+    }
+
     private JsonNode required(String name) {
-        if (!has(name)) {
+        JsonNode value = object.get(name);
+        if (value == null || value.isNull()) {
             throw invalid(path + name + " is required");
         }
-        return object.get(name);
+        return value;
     }
 }

@@ -87,6 +87,9 @@ public final class JsonOut {
 
     /** In contracts. */
     public JsonOut size(String name, long size) {
+        if (Sizes.isWhole(size)) {
+            return number(name, Sizes.whole(size));
+        }
         field(name).plain(Sizes.text(size));
         return this;
     }
