@@ -142,17 +142,20 @@ final class ConnectionWatch implements RequestFeed.Listener, SpareConnections.Co
 
     /** Only the gate admits a connection, so its first request with a key goes that way. */
     @Override
-    public @Nullable Runnable quickly(HttpRequest head, ByteBuf body) {
-        String header = giveBack != null && QuickSubmits.isPlainSubmit(head)
-                ? head.headers().get(HttpHeaderNames.AUTHORIZATION)
-                : null;
-        Trader trader = header != null && BearerKey.holdsKey(header) ? submits.traderWith(keyHash(header)) : null;
+    public @Nullable Runnable quickly(HttpRequest head, boolean repeated, ByteBuf body) {
+        Trader trader =
+                giveBack != null && (repeated || isPlainSubmitWithKey(head)) ? submits.traderWith(keyHash) : null;
         if (trader == null) {
             return null;
         }
         byte[] json = ByteBufUtil.getBytes(body);
         return () -> submits.serve(
                 this, trader, keyHash, head.headers(), json, answer -> feed.answer(answer, isLastAnswer()));
+    }
+
+    private boolean isPlainSubmitWithKey(HttpRequest head) {
+        String header = QuickSubmits.isPlainSubmit(head) ? head.headers().get(HttpHeaderNames.AUTHORIZATION) : null;
+        return header != null && BearerKey.holdsKey(header) && !keyHash(header).isEmpty();
     }
 
     /** Of the request whose last byte has just been passed on. */

@@ -6,6 +6,7 @@ import io.crossvenue.platform.real.PendingConnections;
 import io.crossvenue.router.call.Timing;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufHolder;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.DefaultByteBufHolder;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
@@ -36,6 +37,7 @@ import java.io.IOException;
 import java.nio.channels.ClosedChannelException;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
@@ -68,6 +70,10 @@ final class RequestFeed {
     private ReadClock.@Nullable Span decoding;
     /** Of the message that was passed on last, or that waits for its turn. */
     private ReadClock.@Nullable Span passed;
+
+    private final RequestBounds bounds = new RequestBounds();
+    /** Null unless that was the last request, and the decoder has had nothing since. */
+    private @Nullable RepeatedHead lastSubmit;
 
     private boolean first = true;
     /** Those that the decoder has taken since it last gave anything. */
@@ -106,9 +112,13 @@ final class RequestFeed {
         /** No answer will reach the client any more. */
         void gone();
 
-        /** What serves this whole request in place of Vert.x, and then calls {@link #answer}; null if Vert.x must have it. */
+        /**
+         * What serves this whole request in place of Vert.x, and then calls {@link #answer}; null if Vert.x must have it.
+         *
+         * @param repeated the last request was served so, and had the same head but for its length and date
+         */
         @Nullable
-        Runnable quickly(HttpRequest head, ByteBuf body);
+        Runnable quickly(HttpRequest head, boolean repeated, ByteBuf body);
     }
 
     /** In place of a message: the request that is being read has waited for the router. */
@@ -282,11 +292,7 @@ final class RequestFeed {
             return false;
         }
         decoding = slice.span();
-        slice.bytes().forEachByte(each -> {
-            undecodedLines += each == '\n' ? 1 : 0;
-            return true;
-        });
-        decoder.fireChannelRead(slice.bytes());
+        decode(slice.bytes(), decoder);
         if (!decoded.isEmpty()) {
             undecodedLines = 0;
             decoded.addLast(new Decoded(decoded.removeLast().message, slice.end()));
@@ -297,6 +303,34 @@ final class RequestFeed {
             decoded.addLast(new Decoded(HELD, slice.end()));
         }
         return true;
+    }
+
+    private void decode(ByteBuf slice, ChannelHandlerContext decoder) {
+        RepeatedHead last = lastSubmit;
+        LastHttpContent repeat = last == null ? null : last.bodyOf(slice);
+        if (last != null && repeat != null) {
+            slice.release();
+            decoded.addLast(new Decoded(last.decoded, Objects.requireNonNull(decoding)));
+            decoded.addLast(new Decoded(repeat, decoding));
+            return;
+        }
+        lastSubmit = null;
+        byte[] fromStart = bounds.between() ? ByteBufUtil.getBytes(slice) : null;
+        undecodedLines += bounds.decoding(slice);
+        decoder.fireChannelRead(slice);
+        Object begun = decoded.isEmpty() ? null : decoded.getFirst().message;
+        Object body = decoded.isEmpty() ? null : decoded.getLast().message;
+        bounds.decoded(begun, body);
+        if (fromStart != null
+                && bounds.between()
+                && begun instanceof HttpRequest head
+                && body instanceof LastHttpContent content
+                && Intake.isFor(head)) {
+            lastSubmit = RepeatedHead.of(
+                    head,
+                    Arrays.copyOf(
+                            fromStart, fromStart.length - content.content().readableBytes()));
+        }
     }
 
     /**
@@ -334,6 +368,7 @@ final class RequestFeed {
         } else if (next.message instanceof HttpRequest head && servedQuickly(head)) {
             return;
         }
+        lastSubmit = null; // Vert.x may keep its head.
         passed = next.span;
         answering |= next.message instanceof HttpRequest;
         inBody = !(next.message instanceof LastHttpContent);
@@ -348,7 +383,7 @@ final class RequestFeed {
                         && rest.message instanceof LastHttpContent body
                         && head.decoderResult().isSuccess()
                         && body.decoderResult().isSuccess()
-                ? listener.quickly(head, body.content())
+                ? listener.quickly(head, lastSubmit != null && lastSubmit.repeated(), body.content())
                 : null;
         if (quick == null) {
             return false;

@@ -5,6 +5,7 @@ import static io.crossvenue.api.http.TestServer.ORDER;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossvenue.config.Keys;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.router.front.Front;
@@ -101,6 +102,67 @@ class QuickSubmitsTest {
             assertThat(answerOn(client)).startsWith("HTTP/1.1 401 ");
             assertThat(server.front.submitted).hasSize(1);
         }
+    }
+
+    @Test
+    void submitsWhoseHeadsDifferOnlyInDigitsKeepTheirOwnBodiesAndDates() throws IOException {
+        try (Socket client = server.raw(submit(ORDER))) {
+            answerOn(client);
+            for (String day : List.of("01", "02", "03", "99", "04")) {
+                String body =
+                        ORDER.replace(":100,", ":" + day.substring(1).repeat(Integer.parseInt(day) % 9 + 3) + ",");
+                String dated = "\r\n" + TimingHeaders.DECIDED + ": 1970-01-" + day + "T00:00:01Z\r\nHost";
+
+                assertThat(ask(client, submit(body).replace("\r\nHost", dated)))
+                        .startsWith(day.equals("99") ? "HTTP/1.1 400" : "HTTP/1.1 201");
+            }
+        }
+
+        assertThat(server.front.submitted).hasSize(5).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void aHeadThatDiffersInADigitOfItsKeyOrWhoseKeyIsRevokedIsNoRepeat() throws IOException {
+        server.onLoop(() -> server.front
+                .change("ops", new DeskChange.AddKey("alice", Keys.hash("a-key-that-ends-in-1")))
+                .join());
+        String usual = submit(ORDER).replace(ALICE, "a-key-that-ends-in-1");
+        try (Socket client = server.raw("")) {
+            askThrice(client, usual);
+            assertThat(ask(client, usual.replace("in-1", "in-2"))).startsWith("HTTP/1.1 401 ");
+            assertThat(ask(client, usual.replace("in-1", "in-2"))).startsWith("HTTP/1.1 401 ");
+            askThrice(client, usual);
+            server.onLoop(() -> server.front
+                    .change("ops", new DeskChange.RevokeKey("alice", ""))
+                    .join());
+
+            assertThat(ask(client, usual)).startsWith("HTTP/1.1 401 ");
+        }
+    }
+
+    /** The next request has begun with the last submit, so what looks like another submit is only its body. */
+    @Test
+    void aBodyThatLooksLikeTheLastSubmitIsNotTakenForOne() throws IOException {
+        String usual = submit(ORDER);
+        try (Socket client = server.raw("")) {
+            askThrice(client, usual);
+            assertThat(ask(client, usual + submit(usual).replaceFirst("(?s)(?<=\r\n\r\n).*", "")))
+                    .startsWith("HTTP/1.1 201 ");
+
+            assertThat(ask(client, usual)).startsWith("HTTP/1.1 400 ");
+            askThrice(client, usual);
+        }
+    }
+
+    private static void askThrice(Socket client, String submit) throws IOException {
+        for (int time = 0; time < 3; time++) {
+            assertThat(ask(client, submit)).startsWith("HTTP/1.1 201 ");
+        }
+    }
+
+    private static String ask(Socket client, String request) throws IOException {
+        client.getOutputStream().write(request.getBytes(US_ASCII));
+        return answerOn(client);
     }
 
     @Test

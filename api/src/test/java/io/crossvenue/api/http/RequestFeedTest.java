@@ -90,7 +90,7 @@ class RequestFeedTest implements RequestFeed.Listener {
     public void gone() {}
 
     @Override
-    public Runnable quickly(HttpRequest head, ByteBuf body) {
+    public Runnable quickly(HttpRequest head, boolean repeated, ByteBuf body) {
         return null;
     }
 }
