@@ -1,10 +1,9 @@
 package io.crossvenue.api.fix;
 
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -15,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class RequestSequencer {
     private final Executor executor;
-    /** Oldest first. A request starts once it is first under each of its names. */
-    private final Map<Object, Set<Place>> lines = new HashMap<>();
+    /** The end of each name's line. A request starts once it is first under each of its names. */
+    private final Map<Object, Place> newest = new HashMap<>();
 
     RequestSequencer(Executor executor) {
         this.executor = executor;
@@ -24,45 +23,82 @@ final class RequestSequencer {
 
     /** The work is given a task that gives up its place. The same task is returned, and may be run before the work starts. */
     Runnable take(List<?> names, Consumer<Runnable> work) {
-        Place place = new Place(names, work);
-        names.forEach(name ->
-                lines.computeIfAbsent(name, unused -> new LinkedHashSet<>()).add(place));
-        place.startIfFirst(Runnable::run);
-        return place::leave;
+        Request request = new Request(work);
+        for (int i = 0; i < names.size(); i++) {
+            if (names.indexOf(names.get(i)) == i) {
+                request.join(names.get(i));
+            }
+        }
+        if (request.linesAhead == 0) {
+            work.accept(request);
+        }
+        return request;
     }
 
-    private final class Place {
-        private final List<?> names;
-        private final Consumer<Runnable> work;
-        private boolean started;
+    /** One request in one name's line. */
+    private static final class Place {
+        final Object name;
+        final Request request;
 
-        Place(List<?> names, Consumer<Runnable> work) {
-            this.names = names;
+        @Nullable
+        Place ahead;
+
+        @Nullable
+        Place behind;
+
+        Place(Object name, Request request) {
+            this.name = name;
+            this.request = request;
+        }
+    }
+
+    /** Running it gives up its places. */
+    private final class Request implements Runnable {
+        private final Consumer<Runnable> work;
+        private List<Place> places = new ArrayList<>(2);
+        /** Those in which it is not first. */
+        private int linesAhead;
+
+        Request(Consumer<Runnable> work) {
             this.work = work;
         }
 
-        void startIfFirst(Executor starter) {
-            if (!started && names.stream().allMatch(name -> equals(first(name)))) {
-                started = true;
-                starter.execute(() -> work.accept(this::leave));
+        void join(Object name) {
+            Place place = new Place(name, this);
+            places.add(place);
+            place.ahead = newest.put(name, place);
+            if (place.ahead != null) {
+                place.ahead.behind = place;
+                linesAhead++;
             }
         }
 
-        void leave() {
-            for (Object name : names) {
-                lines.computeIfPresent(name, (unused, line) -> line.remove(this) && line.isEmpty() ? null : line);
+        @Override
+        public void run() {
+            List<Place> left = places;
+            places = List.of();
+            for (Place place : left) {
+                unlink(place);
             }
-            for (Object name : names) {
-                Place next = first(name);
-                if (next != null) {
-                    next.startIfFirst(executor);
+            for (Place place : left) {
+                Place next = place.behind;
+                if (place.ahead == null && next != null && --next.request.linesAhead == 0) {
+                    executor.execute(() -> next.request.work.accept(next.request));
                 }
             }
         }
-    }
 
-    private @Nullable Place first(Object name) {
-        Set<Place> line = lines.get(name);
-        return line == null ? null : line.iterator().next();
+        private void unlink(Place place) {
+            if (place.ahead != null) {
+                place.ahead.behind = place.behind;
+            }
+            if (place.behind != null) {
+                place.behind.ahead = place.ahead;
+            } else if (place.ahead != null) {
+                newest.put(place.name, place.ahead);
+            } else {
+                newest.remove(place.name);
+            }
+        }
     }
 }

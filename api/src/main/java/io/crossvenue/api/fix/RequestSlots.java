@@ -2,13 +2,13 @@ package io.crossvenue.api.fix;
 
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.OrderRef;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.Stream;
 
 /** Starts one order's requests one after the other, in the order sent, whichever of its names each uses. */
 final class RequestSlots {
@@ -126,8 +126,8 @@ final class RequestSlots {
                 List.of(symbol),
                 left,
                 next -> about.thenAccept(subject -> tasks.run(() -> {
-                    List<?> names = Stream.concat(Stream.of(subject.root(), subject.named()), otherNames.stream())
-                            .toList();
+                    List<Object> names = new ArrayList<>(List.of(subject.root(), subject.named()));
+                    names.addAll(otherNames);
                     waitIn(running, names, left, unused -> work.accept(subject));
                     // Otherwise any later request on the Symbol could be about the same order.
                     if (subject.traced()) {
