@@ -14,7 +14,8 @@ final class Futures {
 
     @SuppressWarnings("FutureReturnValueIgnored")
     static <T> void when(CompletableFuture<T> future, Consumer<T> done, Consumer<Refusal> refused) {
-        future.whenComplete((value, failure) -> {
+        // Unlike whenComplete, handle gives a failure no stack trace, and a flood is mostly refusals.
+        future.handle((value, failure) -> {
             if (failure == null) {
                 done.accept(value);
             } else {
@@ -23,6 +24,7 @@ final class Futures {
                                 ? Objects.requireNonNull(failure.getCause())
                                 : failure));
             }
+            return null;
         });
     }
 
