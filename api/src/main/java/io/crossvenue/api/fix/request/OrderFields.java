@@ -135,7 +135,9 @@ public record OrderFields(
         Refusal.require(
                 orderType == Codes.LIMIT || orderType == Codes.STOP_LIMIT,
                 "OrdType(40) must be 2 (limit) or 4 (stop limit)");
-        Refusal.require(unsupported == null, unsupported + " is not supported");
+        if (unsupported != null) {
+            throw new Refusal(Refusal.Kind.INVALID, unsupported + " is not supported");
+        }
     }
 
     private Side buyOrSell() {

@@ -1,5 +1,7 @@
 package io.crossvenue.api.fix.session;
 
+import java.util.stream.IntStream;
+import java.util.BitSet;
 import io.crossvenue.fix.Defect;
 import io.crossvenue.fix.FixFields;
 import io.crossvenue.fix.Tag;
@@ -16,16 +18,17 @@ public final class Header {
 
     private static final List<Integer> REQUIRED =
             List.of(Tag.MSG_SEQ_NUM, Tag.SENDER_COMP_ID, Tag.TARGET_COMP_ID, Tag.SENDING_TIME);
-    private static final Set<Integer> HEADER_AND_TRAILER = Set.of(
+    private static final BitSet HEADER_AND_TRAILER = IntStream.of(
             34, 35, 43, 49, 50, 52, 56, 57, 89, 90, 91, 93, 97, 115, 116, 122, 128, 129, 142, 143, 144, 145, 212, 213,
-            347, 369, 627, 628, 629, 630);
+            347, 369, 627, 628, 629, 630).collect(BitSet::new, BitSet::set, BitSet::or);
     private static final Map<String, Set<Integer>> SESSION_BODIES = Map.of(
             "0", Set.of(Tag.TEST_REQ_ID),
             "1", Set.of(Tag.TEST_REQ_ID),
             "2", Set.of(Tag.BEGIN_SEQ_NO, Tag.END_SEQ_NO),
             "4", Set.of(Tag.GAP_FILL_FLAG, Tag.NEW_SEQ_NO));
     private static final int LAST_STANDARD_TAG = 956;
-    private static final Pattern TYPES = Pattern.compile("[0-9A-HJ-NP-Za-z]|A[A-Z]|B[A-H]|U.+");
+    private static final Pattern LONG_TYPES = Pattern.compile("A[A-Z]|B[A-H]|U.+");
+    private static final String SHORT_TYPES = "0123456789ABCDEFGHJKLMNPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz";
 
     private Header() {}
 
@@ -45,7 +48,7 @@ public final class Header {
             throw new BadField(defect.tag(), defect.reason(), defect.text());
         }
         String type = message.type();
-        if (!TYPES.matcher(type).matches()) {
+        if (type.length() == 1 ? !SHORT_TYPES.contains(type) : !LONG_TYPES.matcher(type).matches()) {
             throw new BadField(Tag.MSG_TYPE, BadField.INVALID_TYPE, "MsgType(35) is not one that FIX 4.4 defines");
         }
         REQUIRED.forEach(message::text);
@@ -54,10 +57,11 @@ public final class Header {
         boolean inBody = false;
         for (int i = 0; i < fields.size(); i++) {
             int tag = fields.tagAt(i);
-            if (inBody && REQUIRED.contains(tag)) {
+            boolean ofHeader = HEADER_AND_TRAILER.get(tag);
+            if (inBody && ofHeader && REQUIRED.contains(tag)) {
                 throw new BadField(tag, BadField.OUT_OF_ORDER, "tag " + tag + " must come before the body");
             }
-            if (!HEADER_AND_TRAILER.contains(tag)) {
+            if (!ofHeader) {
                 inBody = true;
                 if (allowed != null && !allowed.contains(tag)) {
                     int reason = tag > LAST_STANDARD_TAG ? Defect.INVALID_TAG : BadField.NOT_FOR_THIS_TYPE;

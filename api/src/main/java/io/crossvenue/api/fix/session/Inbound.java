@@ -14,8 +14,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A trader's message, valid only during the call that delivers it. Each getter may throw {@link BadField}. */
 public record Inbound(FixFields fields, SessionCharset charset) {
-    private static final Pattern DECIMAL = Pattern.compile("-?([0-9]+\\.?[0-9]*|\\.[0-9]+)");
-
     public String type() {
         return text(Tag.MSG_TYPE);
     }
@@ -75,7 +73,12 @@ public record Inbound(FixFields fields, SessionCharset charset) {
 
     public BigDecimal decimal(int tag) {
         String text = text(tag);
-        if (!DECIMAL.matcher(text).matches()) {
+        int digits = 0;
+        for (int at = 0; at < text.length(); at++) {
+            digits += text.charAt(at) >= '0' && text.charAt(at) <= '9' ? 1 : 0;
+        }
+        int marks = (text.startsWith("-") ? 1 : 0) + (text.contains(".") ? 1 : 0);
+        if (digits == 0 || digits + marks < text.length()) {
             throw new BadField(tag, BadField.WRONG_FORMAT, "tag " + tag + " must be a decimal number");
         }
         return new BigDecimal(text);
