@@ -3,14 +3,16 @@ package io.crossvenue.api.json;
 import io.crossvenue.core.money.Dollars;
 import io.vertx.core.buffer.Buffer;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.time.LocalDate;
 import java.util.Arrays;
 
 /** JSON's tokens as UTF-8, in an array that grows. */
 final class JsonBytes {
     private static final int FIRST_BYTES = 64 << 10;
-    private static final int LONG_BYTES_MAX = 20;
-    private static final int TIME_OF_DAY_BYTES = 16;
+    /** The most that a number, an amount or a time takes, with its quotes. */
+    private static final int SHORT_VALUE_BYTES = 32;
+
     private static final int ESCAPE_BYTES = 6;
     private static final long SECONDS_A_DAY = 86_400;
     private static final long YEAR_10000_MICROS = 253_402_300_800_000_000L;
@@ -18,8 +20,9 @@ final class JsonBytes {
 
     private byte[] bytes = new byte[FIRST_BYTES];
     private int end;
-    private long day = -1;
-    private String dayText = "";
+    private long second = -1;
+    /** The opening quote and the time of that second. */
+    private byte[] secondText = {};
 
     int size() {
         return end;
@@ -50,11 +53,11 @@ final class JsonBytes {
         }
     }
 
-    /** Begins a field. The name is ASCII and needs no escape. */
+    /** Begins a field, and leaves room for a short value. The name is ASCII and needs no escape. */
     @SuppressWarnings("deprecation") // As in plain.
     void name(String name) {
         int length = name.length();
-        makeRoom(length + 4);
+        makeRoom(length + 4 + SHORT_VALUE_BYTES);
         byte[] into = bytes;
         int at = end;
         if (into[at - 1] != '{') {
@@ -129,70 +132,95 @@ final class JsonBytes {
     }
 
     void whole(long number) {
-        if (number < 0) {
-            plain(Long.toString(number));
-            return;
-        }
-        int count = 1;
-        for (long rest = number / 10; rest > 0; rest /= 10) {
-            count++;
-        }
-        makeRoom(LONG_BYTES_MAX);
-        end += count;
-        for (int at = end - 1; count-- > 0; number /= 10) {
-            bytes[at--] = (byte) ('0' + number % 10);
-        }
+        makeRoom(SHORT_VALUE_BYTES);
+        end = digits(number, end);
+    }
+
+    void number(String name, long number) {
+        name(name);
+        end = digits(number, end);
     }
 
     /** As {@link Dollars#moneyText} spells it. */
-    void dollars(long micros) {
+    void dollars(String name, long micros) {
+        name(name);
         if (micros < 0) {
-            plain(Dollars.moneyText(micros));
+            quoted(Dollars.moneyText(micros));
             return;
         }
-        whole(micros / 1_000_000);
-        fraction((int) (micros % 1_000_000));
-        for (int least = end - 4; end > least && bytes[end - 1] == '0'; ) {
-            end--;
+        byte[] into = bytes;
+        into[end] = '"';
+        int at = fraction((int) (micros % 1_000_000), digits(micros / 1_000_000, end + 1));
+        for (int least = at - 4; at > least && into[at - 1] == '0'; ) {
+            at--;
         }
+        into[at] = '"';
+        end = at + 1;
     }
 
     /** As {@link Words#time} spells it. */
-    void time(long micros) {
+    void time(String name, long micros) {
+        name(name);
         if (micros < 0 || micros >= YEAR_10000_MICROS) {
-            plain(Words.time(micros));
+            quoted(Words.time(micros));
             return;
         }
-        long seconds = micros / 1_000_000;
-        if (seconds / SECONDS_A_DAY != day) {
-            day = seconds / SECONDS_A_DAY;
-            dayText = LocalDate.ofEpochDay(day) + "T";
+        if (micros / 1_000_000 != second) {
+            spellSecond(micros / 1_000_000);
         }
-        plain(dayText);
-        makeRoom(TIME_OF_DAY_BYTES);
-        int ofDay = (int) (seconds % SECONDS_A_DAY);
-        pair(ofDay / 3_600, end);
-        bytes[end + 2] = ':';
-        pair(ofDay / 60 % 60, end + 3);
-        bytes[end + 5] = ':';
-        pair(ofDay % 60, end + 6);
-        end += 8;
-        fraction((int) (micros % 1_000_000));
-        bytes[end++] = 'Z';
+        System.arraycopy(secondText, 0, bytes, end, secondText.length);
+        int at = fraction((int) (micros % 1_000_000), end + secondText.length);
+        bytes[at] = 'Z';
+        bytes[at + 1] = '"';
+        end = at + 2;
     }
 
-    private void fraction(int millionths) {
-        makeRoom(7);
-        bytes[end] = '.';
-        pair(millionths / 10_000, end + 1);
-        pair(millionths / 100 % 100, end + 3);
-        pair(millionths % 100, end + 5);
-        end += 7;
+    private void spellSecond(long other) {
+        long day = other / SECONDS_A_DAY;
+        if (second < 0 || day != second / SECONDS_A_DAY) {
+            secondText = ("\"" + LocalDate.ofEpochDay(day) + "T00:00:00").getBytes(StandardCharsets.US_ASCII);
+        }
+        second = other;
+        int ofDay = (int) (other % SECONDS_A_DAY);
+        pair(ofDay / 3_600, secondText, secondText.length - 8);
+        pair(ofDay / 60 % 60, secondText, secondText.length - 5);
+        pair(ofDay % 60, secondText, secondText.length - 2);
     }
 
-    private void pair(int number, int at) {
-        bytes[at] = (byte) ('0' + number / 10);
-        bytes[at + 1] = (byte) ('0' + number % 10);
+    /** This and {@link #fraction} need room, and return where they end. */
+    private int digits(long number, int at) {
+        if (number < 0) {
+            end = at;
+            plain(Long.toString(number));
+            return end;
+        }
+        int after = at + 1;
+        for (long tenth = number / 10, power = 1; power <= tenth; power *= 10) {
+            after++;
+        }
+        int place = after;
+        long rest = number;
+        for (; rest >= 10; rest /= 100) {
+            place -= 2;
+            pair((int) (rest % 100), bytes, place);
+        }
+        if (place > at) {
+            bytes[at] = (byte) ('0' + rest);
+        }
+        return after;
+    }
+
+    private int fraction(int millionths, int at) {
+        bytes[at] = '.';
+        pair(millionths / 10_000, bytes, at + 1);
+        pair(millionths / 100 % 100, bytes, at + 3);
+        pair(millionths % 100, bytes, at + 5);
+        return at + 7;
+    }
+
+    private static void pair(int number, byte[] into, int at) {
+        into[at] = (byte) ('0' + number / 10);
+        into[at + 1] = (byte) ('0' + number % 10);
     }
 
     private void makeRoom(int more) {

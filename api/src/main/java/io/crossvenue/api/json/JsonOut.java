@@ -71,8 +71,7 @@ public final class JsonOut {
     }
 
     public JsonOut word(String name, Enum<?> constant) {
-        openText(name).plain(Words.of(constant));
-        return closed('"');
+        return text(name, Words.of(constant));
     }
 
     public JsonOut flag(String name, boolean flag) {
@@ -81,7 +80,7 @@ public final class JsonOut {
     }
 
     public JsonOut number(String name, long number) {
-        field(name).whole(number);
+        json.number(name, number);
         return this;
     }
 
@@ -120,8 +119,8 @@ public final class JsonOut {
     }
 
     public JsonOut money(String name, long micros) {
-        openText(name).dollars(micros);
-        return closed('"');
+        json.dollars(name, micros);
+        return this;
     }
 
     public JsonOut nothing(String name) {
@@ -131,11 +130,10 @@ public final class JsonOut {
 
     /** A time of 0 has not come yet, and is left out. */
     public JsonOut time(String name, long micros) {
-        if (micros == 0) {
-            return this;
+        if (micros != 0) {
+            json.time(name, micros);
         }
-        openText(name).time(micros);
-        return closed('"');
+        return this;
     }
 
     public <T> JsonOut object(String name, T value, Shape<T> shape) {
@@ -170,11 +168,6 @@ public final class JsonOut {
 
     private JsonBytes field(String name) {
         json.name(name);
-        return json;
-    }
-
-    private JsonBytes openText(String name) {
-        field(name).mark('"');
         return json;
     }
 

@@ -151,8 +151,13 @@ public final class OrderJson {
             out.size("released", order.releasedSize())
                     .time("triggeredAt", released == null ? 0 : released.triggeredAtMicros());
         }
-        result(out, order.filled(), order.feesMicros(), order.averageNetMicros());
-        out.object("traded", order.traded(), OrderJson::traded)
+        Traded traded = order.traded();
+        if (order.corrections().isEmpty()) {
+            result(out, traded.size(), traded.feesMicros(), traded.averageNetMicros());
+        } else {
+            result(out, order.filled(), order.feesMicros(), order.averageNetMicros());
+        }
+        out.object("traded", traded, OrderJson::traded)
                 .number("version", order.version())
                 .time("createdAt", order.createdAtMicros())
                 .time("updatedAt", order.updatedAtMicros())

@@ -1,15 +1,15 @@
 package io.crossvenue.api.fix.session;
 
-import java.util.stream.IntStream;
-import java.util.BitSet;
 import io.crossvenue.fix.Defect;
 import io.crossvenue.fix.FixFields;
 import io.crossvenue.fix.Tag;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /** FIX 4.4's rules for the form of any message. Each check throws {@link BadField}. */
 public final class Header {
@@ -19,8 +19,9 @@ public final class Header {
     private static final List<Integer> REQUIRED =
             List.of(Tag.MSG_SEQ_NUM, Tag.SENDER_COMP_ID, Tag.TARGET_COMP_ID, Tag.SENDING_TIME);
     private static final BitSet HEADER_AND_TRAILER = IntStream.of(
-            34, 35, 43, 49, 50, 52, 56, 57, 89, 90, 91, 93, 97, 115, 116, 122, 128, 129, 142, 143, 144, 145, 212, 213,
-            347, 369, 627, 628, 629, 630).collect(BitSet::new, BitSet::set, BitSet::or);
+                    34, 35, 43, 49, 50, 52, 56, 57, 89, 90, 91, 93, 97, 115, 116, 122, 128, 129, 142, 143, 144, 145,
+                    212, 213, 347, 369, 627, 628, 629, 630)
+            .collect(BitSet::new, BitSet::set, BitSet::or);
     private static final Map<String, Set<Integer>> SESSION_BODIES = Map.of(
             "0", Set.of(Tag.TEST_REQ_ID),
             "1", Set.of(Tag.TEST_REQ_ID),
@@ -48,7 +49,9 @@ public final class Header {
             throw new BadField(defect.tag(), defect.reason(), defect.text());
         }
         String type = message.type();
-        if (type.length() == 1 ? !SHORT_TYPES.contains(type) : !LONG_TYPES.matcher(type).matches()) {
+        if (type.length() == 1
+                ? !SHORT_TYPES.contains(type)
+                : !LONG_TYPES.matcher(type).matches()) {
             throw new BadField(Tag.MSG_TYPE, BadField.INVALID_TYPE, "MsgType(35) is not one that FIX 4.4 defines");
         }
         REQUIRED.forEach(message::text);
