@@ -46,6 +46,7 @@ public final class Rehearsal {
     private static final int ROUTERS = 3;
     private static final int VENUES = 4;
     private static final long STEP_NS = 4 * MILLIS;
+    private static final long RUSH_STEP_NS = MILLIS / 5;
     private static final long PATIENCE_NS = 20_000 * MILLIS;
 
     /** A short timeout, so that a term of a second is not taken for unrest. */
@@ -79,7 +80,7 @@ public final class Rehearsal {
             if (order % ORDERS_PER_TERM == ORDERS_PER_TERM / 5) {
                 replaceLeader(order / ORDERS_PER_TERM % 2 == 0);
             }
-            host.loop.runFor(STEP_NS);
+            host.loop.runFor(RehearsedTraders.rushes(order) ? RUSH_STEP_NS : STEP_NS);
             betweenSteps.run();
         }
         runUntil(traders::areDone, betweenSteps);
