@@ -5,6 +5,7 @@ import io.crossvenue.core.history.HistoryState.Checkpoint;
 import io.crossvenue.core.history.HistoryState.Restart;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderKey;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What may be read of a ledger's {@link HistoryIntegrity}. Only commands change it. */
@@ -85,6 +86,9 @@ public interface History {
 
     /** An order's stop stands for the cancels of all its children. */
     boolean cancelLogged(Order order, String childId);
+
+    /** The children whose cancels were logged one by one, and that have not ended. */
+    List<String> cancelledChildren();
 
     /** Whether the release that placed the order could have cancelled its child there without an entry. */
     boolean cancelMayBeUnlogged(Order order, String venue);

@@ -99,7 +99,7 @@ public final class HistoryIntegrity implements History {
                 lossSerial,
                 lostThrough,
                 loss,
-                cancels.values().stream().flatMap(List::stream).toList(),
+                cancelledChildren(),
                 archiveLostThrough,
                 lastLossMicros,
                 mayBePull,
@@ -218,6 +218,11 @@ public final class HistoryIntegrity implements History {
 
     private static boolean mayUse(Order order, @Nullable Contract contract, String venue) {
         return order.terms().options().allows(venue) && (contract == null || contract.on(venue) != null);
+    }
+
+    @Override
+    public List<String> cancelledChildren() {
+        return cancels.values().stream().flatMap(List::stream).toList();
     }
 
     @Override

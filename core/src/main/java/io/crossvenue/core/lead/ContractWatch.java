@@ -34,6 +34,9 @@ final class ContractWatch {
     /** A new leader first logs on, and routes the orders that have waited for it. */
     private static final long FIRST_PASS_NS = 100 * Time.MILLIS;
 
+    /** With more contracts than this, the first pass only looks for closings. Comparing them all would hold up a takeover. */
+    private static final int CONTRACTS_MANY = 1_000;
+
     /** News crosses two venues for a moment. A crossing that lasts this long is a mistake, or a venue's fault. */
     private static final long LASTING_NS = 3_000 * Time.MILLIS;
 
@@ -67,7 +70,7 @@ final class ContractWatch {
 
     void start() {
         followed = proposals.ledger().desk();
-        time.after(FIRST_PASS_NS, this::pass);
+        time.after(FIRST_PASS_NS, () -> pass(proposals.ledger().desk().contracts().size() <= CONTRACTS_MANY));
     }
 
     /** A closing time that has just been set may be too near to wait for the next pass. */
@@ -100,8 +103,8 @@ final class ContractWatch {
         relisted.clear();
     }
 
-    private void pass() {
-        time.inSlices(new Pass()::step);
+    private void pass(boolean compares) {
+        time.inSlices(new Pass(compares)::step);
     }
 
     private void awaitClosing(String name) {
@@ -128,15 +131,23 @@ final class ContractWatch {
                 proposals.ledger().desk().contracts().iterator();
         private final Map<String, Episode> goingOn = new HashMap<>();
         private final List<String> alerts = new ArrayList<>();
+        private final boolean compares;
         private int unnamed;
+
+        Pass(boolean compares) {
+            this.compares = compares;
+        }
 
         boolean step() {
             List<ListingCheck> checks = new ArrayList<>();
+            long closingSoonMicros = time.wallMicros() + CLOSING_AHEAD_MICROS;
             for (int taken = 0; taken < CONTRACTS_PER_STEP && contracts.hasNext(); taken++) {
-                String contract = contracts.next().name();
-                if (!liquidity.books(contract).isEmpty()) {
-                    awaitClosing(contract);
-                    compare(contract, checks);
+                Contract contract = contracts.next();
+                if (contract.closesAtMicros() != 0 && contract.closesAtMicros() < closingSoonMicros) {
+                    awaitClosing(contract.name());
+                }
+                if (compares && !liquidity.books(contract.name()).isEmpty()) {
+                    compare(contract.name(), checks);
                 }
             }
             if (!checks.isEmpty()) {
@@ -216,7 +227,7 @@ final class ContractWatch {
             }
             alerts.forEach(text -> proposals.propose(new ShardCommand.Alert("router", text)));
             episodes = goingOn;
-            time.after(PASS_EVERY_NS, ContractWatch.this::pass);
+            time.after(PASS_EVERY_NS, () -> pass(true));
         }
     }
 }

@@ -92,8 +92,7 @@ final class Standby {
     List<Order> rest() {
         liquidity.restingSizes.leading();
         // Logging a child's cancel changes no order.
-        for (String childId :
-                Objects.requireNonNull(committed.smallParts().history()).cancels()) {
+        for (String childId : committed.history().cancelledChildren()) {
             long number = committed.ids().number(OrderIds.parentOf(childId));
             unindex(number);
             active.add(number);

@@ -63,7 +63,8 @@ public final class FixSessions {
 
     /** In a crowd, drops the oldest of a trader that has many. Returns whether it did. */
     public boolean makeRoom(String trader) {
-        return byTrader.values().stream().mapToInt(Map::size).sum() > CROWD
+        return byTrader.getOrDefault(trader, Map.of()).size() > PER_TRADER_IN_A_CROWD
+                && byTrader.values().stream().mapToInt(Map::size).sum() > CROWD
                 && dropSurplus(trader, PER_TRADER_IN_A_CROWD, true);
     }
 

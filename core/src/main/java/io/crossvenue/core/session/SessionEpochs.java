@@ -60,8 +60,10 @@ public final class SessionEpochs {
 
     /** As {@link FixSessions#makeRoom}. */
     public boolean makeRoom(String trader) {
-        return epochs.values().stream().mapToInt(Map::size).sum() > CROWD
-                && dropSurplus(epochs.getOrDefault(trader, Map.of()), FixSessions.PER_TRADER_IN_A_CROWD);
+        Map<String, SessionEpoch> own = epochs.getOrDefault(trader, Map.of());
+        return own.size() > FixSessions.PER_TRADER_IN_A_CROWD
+                && epochs.values().stream().mapToInt(Map::size).sum() > CROWD
+                && dropSurplus(own, FixSessions.PER_TRADER_IN_A_CROWD);
     }
 
     /** Whether a later Logon of the session has been seen. */
