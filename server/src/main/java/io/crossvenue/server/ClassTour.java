@@ -37,10 +37,17 @@ public final class ClassTour {
             {"clientOrderId": "tour", "contract": "C0", "side": "buy", "size": 1, "limit": "0.50", "timeInForce": "gtc"}
             """;
 
+    /** Enough for the methods that each order calls to reach the optimising compiler. */
+    private static final int ROUNDS_FOR_PROFILES = 10;
+
     private ClassTour() {}
 
+    /** Takes the folder, and then {@code --profiles} if the archive is to hold those too. */
     public static void main(String[] args) throws IOException, InterruptedException {
         run(Path.of(args[0]));
+        for (int round = 0; args.length > 1 && round < ROUNDS_FOR_PROFILES; round++) {
+            new Rehearsal().run(() -> {});
+        }
         System.exit(0);
     }
 
