@@ -70,7 +70,8 @@ final class ContractWatch {
 
     void start() {
         followed = proposals.ledger().desk();
-        time.after(FIRST_PASS_NS, () -> pass(proposals.ledger().desk().contracts().size() <= CONTRACTS_MANY));
+        time.after(
+                FIRST_PASS_NS, () -> pass(proposals.ledger().desk().contracts().size() <= CONTRACTS_MANY));
     }
 
     /** A closing time that has just been set may be too near to wait for the next pass. */
