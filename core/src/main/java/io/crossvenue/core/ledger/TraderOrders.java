@@ -27,12 +27,15 @@ public final class TraderOrders {
     private final OrderTable table;
 
     /** Whether each order is open. */
-    private final SortedLongs byNumber;
+    private SortedLongs byNumber;
 
-    private final KeyHashes byKey;
+    private KeyHashes byKey;
 
     /** Cancels may share an id, which then finds the latest of their orders. */
-    private final Map<OrderKey, Long> byCancel;
+    private Map<OrderKey, Long> byCancel;
+
+    /** Whether another table may have those three too. Copying every trader's would hold up a takeover. */
+    private boolean shared;
 
     /** Orders' numbers. Null until a stream first catches up with many orders. */
     private @Nullable SortedLongs byVersion;
@@ -57,9 +60,11 @@ public final class TraderOrders {
     TraderOrders(OrderTable table, TraderOrders other) {
         trader = other.trader;
         this.table = table;
-        byNumber = new SortedLongs(other.byNumber);
-        byKey = new KeyHashes(other.byKey);
-        byCancel = new HashMap<>(other.byCancel);
+        byNumber = other.byNumber;
+        byKey = other.byKey;
+        byCancel = other.byCancel;
+        shared = true;
+        other.shared = true;
         exposures = other.exposures == null ? null : other.exposures.copy();
     }
 
@@ -151,7 +156,17 @@ public final class TraderOrders {
         exposures = null;
     }
 
+    private void stopSharing() {
+        if (shared) {
+            shared = false;
+            byNumber = new SortedLongs(byNumber);
+            byKey = new KeyHashes(byKey);
+            byCancel = new HashMap<>(byCancel);
+        }
+    }
+
     void put(@Nullable Order old, Order order) {
+        stopSharing();
         long number = order.number();
         if (old == null || old.isFinal() != order.isFinal()) {
             byNumber.put(number, order.isFinal() ? FINISHED : OPEN);
@@ -179,6 +194,7 @@ public final class TraderOrders {
     }
 
     void evict(EndedOrders ended, long place) {
+        stopSharing();
         long number = ended.number(place);
         byNumber.remove(number);
         byKey.remove(ended.keyHash(place), number);

@@ -27,6 +27,13 @@ public final class FixSessions {
         sessions.forEach(session -> of(session.id()).put(session.id(), session));
     }
 
+    public FixSessions copy() {
+        FixSessions copy = new FixSessions(List.of());
+        copy.byTrader.putAll(byTrader);
+        copy.byTrader.replaceAll((trader, sessions) -> new LinkedHashMap<>(sessions));
+        return copy;
+    }
+
     public List<FixSession> all() {
         return byTrader.values().stream()
                 .flatMap(sessions -> sessions.values().stream())

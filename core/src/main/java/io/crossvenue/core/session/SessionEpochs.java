@@ -25,6 +25,13 @@ public final class SessionEpochs {
         stored.forEach(this::put);
     }
 
+    public SessionEpochs copy() {
+        SessionEpochs copy = new SessionEpochs(List.of());
+        copy.epochs.putAll(epochs);
+        copy.epochs.replaceAll((trader, own) -> new TreeMap<>(own));
+        return copy;
+    }
+
     public List<SessionEpoch> all() {
         return epochs.values().stream().flatMap(own -> own.values().stream()).toList();
     }
