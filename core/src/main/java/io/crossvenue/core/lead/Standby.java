@@ -60,8 +60,11 @@ final class Standby {
         return next != null;
     }
 
+    /** A restart replays its whole log before the first order is looked at, and that look will find the result. */
     void follow(Order order) {
-        if (failures.careOf(order) == LeaderFailures.Care.FULL) {
+        if (seenThrough == 0) {
+            return;
+        } else if (failures.careOf(order) == LeaderFailures.Care.FULL) {
             failures.at(order, () -> take(order));
         } else {
             active.add(order.number());
