@@ -38,7 +38,7 @@ def test_a_key_may_keep_the_line_end_of_its_file() -> None:
     asyncio.run(run())
 
 
-@pytest.mark.parametrize("argument", ["size", "limit", "pay_for_speed", "enter_within"])
+@pytest.mark.parametrize("argument", ["size", "limit", "pay_for_speed", "stop_price", "display_size", "enter_within"])
 @pytest.mark.parametrize("value", [float("nan"), "ten", True])
 def test_an_order_with_a_bad_number_is_not_sent(argument: str, value: object) -> None:
     cluster = Cluster(1)
@@ -60,6 +60,16 @@ def test_every_price_is_sent_as_text() -> None:
 
     play(cluster, bot)
     assert (cluster.last_order["limit"], cluster.last_order["payForSpeed"]) == ("0.5", "0.01")
+
+
+def test_the_terms_of_a_worked_order_have_the_apis_names() -> None:
+    cluster = Cluster(1)
+
+    async def bot(client: Client) -> None:
+        await client.submit("A", "sell", 100, "0.4", "gtc", stop_price=0.45, display_size=10, slice_ms=1000)
+
+    play(cluster, bot)
+    assert [cluster.last_order[name] for name in ("stopPrice", "displaySize", "sliceMs")] == ["0.45", 10, 1000]
 
 
 def test_a_standing_order_takes_floats_and_leaves_no_old_bid_after_a_bad_number() -> None:

@@ -6,7 +6,9 @@ import io.crossvenue.core.desk.Adjustment;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.Limits;
+import io.crossvenue.core.lead.jobs.Tactics;
 import io.crossvenue.core.market.Book;
+import io.crossvenue.core.market.Market;
 import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.ExtraTerms;
@@ -117,6 +119,23 @@ class StopsTest {
         shard.waitMillis(1_990);
         assertThat(shard.order(order).awaitsTrigger()).isTrue();
         shard.waitMillis(20);
+        assertThat(shard.order(order).awaitsTrigger()).isFalse();
+    }
+
+    @Test
+    void aRouterThatWasSlowToStartAwaitsTheBooksThatItHasNeverSeen() {
+        long order = shard.submit(stop());
+        shard.market = new Market(0, 1);
+        shard.standby = new Leader(shard.ledger, shard.market, 1, shard.time, Tactics.STANDARD, shard);
+        shard.waitMillis(3_000);
+
+        shard.market.follow(shard.ledger.desk());
+        shard.market.feed("A").reset(0, Book.State.OPEN);
+        bid(shard.a, 4_400, 100);
+        shard.newLeader();
+
+        assertWaits(order);
+        shard.waitMillis(1_600);
         assertThat(shard.order(order).awaitsTrigger()).isFalse();
     }
 

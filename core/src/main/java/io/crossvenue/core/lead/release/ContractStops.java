@@ -16,6 +16,7 @@ import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /** One contract's waiting stops, by price. A book's change is compared with the nearest stop alone, however many wait. */
 final class ContractStops implements Book.BestWatcher {
@@ -41,12 +42,13 @@ final class ContractStops implements Book.BestWatcher {
             Decisions decisions,
             Time time,
             long quietUntilNs,
+            LongSupplier leadingSinceNs,
             Consumer<List<StopTriggers.Reached>> reach) {}
 
     ContractStops(String contract, Context context) {
         this.contract = contract;
         this.context = context;
-        market = new TriggerPrice(context.liquidity, context.time);
+        market = new TriggerPrice(context.liquidity, context.time, context.leadingSinceNs);
     }
 
     boolean isEmpty() {

@@ -35,6 +35,7 @@ final class StopTriggers {
     private final Queue<Reached> reached =
             new PriorityQueue<>(Comparator.comparing(each -> each.orders().first()));
     private boolean started;
+    private long startedNs;
     private boolean passDue;
 
     /** The stops at one price, and the price of YES that reached them. */
@@ -45,12 +46,14 @@ final class StopTriggers {
         this.proposals = proposals;
         this.time = time;
         this.checkDistance = checkDistance;
-        context = new ContractStops.Context(liquidity, decisions, time, time.nowNs() + QUIET_START_NS, this::reach);
+        context = new ContractStops.Context(
+                liquidity, decisions, time, time.nowNs() + QUIET_START_NS, () -> startedNs, this::reach);
         pass = new OrderWalk<>(time::inSlices, List.of(OrderWalk.Members.of(contracts.navigableKeySet())), this::visit);
     }
 
     void start() {
         started = true;
+        startedNs = time.nowNs();
         passSoon(Math.max(0, context.quietUntilNs() - time.nowNs()));
     }
 

@@ -9,6 +9,7 @@ import io.crossvenue.core.order.Side;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 
 /** Other firms' best price in one contract, as stops see it. A trigger cannot be undone, so whatever is in doubt holds it back. */
 final class TriggerPrice {
@@ -22,6 +23,7 @@ final class TriggerPrice {
 
     private final Liquidity liquidity;
     private final Time time;
+    private final LongSupplier leadingSinceNs;
     private final Map<Book, Awaited> awaited = new HashMap<>(0);
     private boolean readBefore;
 
@@ -31,7 +33,8 @@ final class TriggerPrice {
     /** One absence of a book, which its last word tells from another. */
     private record Awaited(long lastWordMicros, long untilNs) {}
 
-    TriggerPrice(Liquidity liquidity, Time time) {
+    TriggerPrice(Liquidity liquidity, Time time, LongSupplier leadingSinceNs) {
+        this.leadingSinceNs = leadingSinceNs;
         this.liquidity = liquidity;
         this.time = time;
     }
@@ -76,7 +79,8 @@ final class TriggerPrice {
         if (time.nowNs() - known.untilNs >= 0) {
             return NONE;
         } else if (!book.seen()) {
-            return book.feed().live() ? NO_PRICE : NONE;
+            // A router may lead before it has dialled every feed.
+            return book.feed().live() || time.nowNs() - leadingSinceNs.getAsLong() < AWAITED_NS ? NO_PRICE : NONE;
         }
         Ladder last = book.staleSide(taker.opposite());
         return last.depth() == 0 ? NONE : taker.cost(last.price(0));
