@@ -30,6 +30,8 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [Size that is queued ahead of a colleague](size-ahead-of-a-colleague.md)
 - [Bounding stepping aside](stepping-aside-bounds.md)
 - [What a moving order may hold](what-a-move-holds.md)
+- [Icebergs, slices and stops](working-orders.md)
+- [The limit on daily loss](loss-limit.md)
 
 ## Children and venues
 

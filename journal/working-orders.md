@@ -1,0 +1,56 @@
+# Icebergs, slices and stops
+
+## The problem
+A model tried 0.6.0 as a desk would. A bid of 100,000 rested whole beside levels of 500. With no stops, a protective sell at 0.50 sold at once, at 0.59. Ten slices sent by hand in a rising market cost $450 over the first price, and the report showed no slippage.
+A trader's own script can do all three, but it dies with its laptop, and a restart can send a slice twice.
+
+## One order, one rule
+| Option | Verdict |
+|---|---|
+| A service that sends ordinary orders | Not built. Each promise would need a second proof, for the sum of those orders. |
+| The ledger works out the released size from the time | Not built. `Order.free()` has 19 uses, and all would need a clock, which can go back. |
+| **A logged `Release` raises a stored size, and each intent is checked against it** | Chosen. Routing needed a few dozen lines, since `free()` now stops at the released size. |
+
+The first plan had one bound, `reserved + child ≤ min(size, released, filled + display)`. That would keep an iceberg from taking more than its display. So there are two sizes: `free()` may take, and `toRest()` wants a place.
+An iceberg whose display is full has nothing to rest. It is then as quiet as any resting order, and a standby indexes it ahead of a takeover.
+
+The ledger works out each slice itself, from the entry's time, and gives no more however much the leader asks. It cannot check a trigger's price against the market, only against the stop.
+
+## Messages
+| Question | Chosen | Not chosen |
+|---|---|---|
+| When is an iceberg refilled? | Once half of it has filled: two children for each display | At each fill, which is a message for each contract at worst. When it is empty, which leaves nothing resting for a round trip. |
+| Slices that never fill | Past 16 resting children, a new one must be a quarter of what rests. 300 slices make under 35 children. | A child for each, which is 28,800 for a slice a second over 8 hours. Cancelling and joining them, which costs their places. |
+
+## Triggers
+A stop's limit is usually marketable, so in the queue of resting orders each book change would have looked at it. Orders with nothing released are kept in a set of their own, which only a change of a book's state visits.
+
+Stops are kept by price, and a book's change is compared with the nearest alone. Books already saw every level that goes. They now also see a side's first level, which is one more test of a word that was already loaded. A pass each second finds what changes no book, such as a barred listing.
+
+A trigger cannot be undone, so each doubt holds it back:
+
+- **The desk's own size.** The first idea was the displayed size less the desk's, as the limit on distance has it. That counts a new child as shown before it is, and so hides another firm's equal size. A level is now skipped only if it shows just the desk's size, with no claim in doubt.
+- **Half a batch.** A maker's requote takes a level away and then puts one back.
+- **A book that has never come.** The 2 s after a start run from when the standby is made, so a failover waits for nothing. A slow start can use them up before its feeds are dialled, so such a book is also awaited for 2 s from the election.
+
+A killed venue's prices still count, because the stop is about the market and not about where the desk may trade.
+
+**A closing stop beside a close at a profit** was nearly missed. The stop reserves nothing, so the other close holds the whole position, and the stop would have ended as `nothing-to-close` just when it was needed. A triggered stop now makes other closes give way, as an ordinary order does.
+
+Over FIX the first reports repeated the user-defined tag 20120, and QuickFIX/J rejected them. They use TargetStrategyParameters instead.
+
+## The audit
+A bug was planted in the router for each of the three new checks, on one seed that passes without them:
+
+| Planted | Found |
+|---|---|
+| One contract more may rest | 21 `display-exceeded` |
+| Slices are 200 ms early | 25 `slice-early` |
+| Only the first venue's book counts | 19 `stop-early` |
+
+`stop-early` is weak by design. The trigger may have come at any time before the first child, and venues record only prices that stood for 100 ms. So it finds a stop that ignored a price, but not one that misread a moment.
+
+The first `slice-early` failed 2 of 100 seeds, wrongly. A paused leader's child reached its venue after its successor had been told that it never could, and was rejected as too late. The check had counted it beside its replacement. It now leaves out children that a venue rejected or lost.
+With 45% of `gtd` orders having each term, the next 120 seeds passed, with 34,167 orders.
+
+## Measurements
