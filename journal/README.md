@@ -69,6 +69,7 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [Recovering from a working majority](majority-recovery.md)
 - [Telling which history a log or an archive is from](one-history.md)
 - [Moving replicas while trading](placement.md)
+- [A shard for each contract, and shards added while trading](shards.md)
 - [Coming back from a power cut of all](power-cut.md)
 - [The Raft library, and how much of it we use](raft-library.md)
 - [Readiness after a start, and a pull's cancels](ready-and-pulls.md)

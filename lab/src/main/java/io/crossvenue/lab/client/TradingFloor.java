@@ -1,5 +1,6 @@
 package io.crossvenue.lab.client;
 
+import io.crossvenue.lab.scenario.NewShard;
 import io.crossvenue.lab.scenario.Scenario;
 import io.crossvenue.lab.traffic.PlannedOrder;
 import io.crossvenue.lab.traffic.Traffic;
@@ -37,6 +38,7 @@ public final class TradingFloor {
     private final List<LoadTrader> traders = new ArrayList<>();
     private final CompletableFuture<Void> finished = new CompletableFuture<>();
     private final @Nullable StandingBook standing;
+    private final NewContracts newContracts;
     private String lastFailure = "none";
     private int visited;
 
@@ -48,6 +50,7 @@ public final class TradingFloor {
         this.record = record;
         watch = new RouterWatch(
                 loop, dialer, routers(), this::evacuate, () -> traders.forEach(LoadTrader::wakeIfWaiting));
+        newContracts = new NewContracts(this, scenario, plan.part);
         standing = scenario.standing() == null
                 ? null
                 : new StandingBook(this, scenario, scenario.standing(), plan.idPrefix);
@@ -77,6 +80,9 @@ public final class TradingFloor {
         record.run(startMicros, scenario);
         Traffic traffic = new Traffic(scenario, startMicros, plan.idPrefix);
         sendFrom(nextOfOurs(traffic), traffic);
+        NewShard.of(scenario)
+                .forEach(added ->
+                        at(startMicros + scenario.sinceStartMicros(added.atSec()), () -> newContracts.watch(added, 0)));
         rebalance();
         long timeOverMicros = startMicros + scenario.endMicros();
         if (standing != null) {
@@ -126,7 +132,9 @@ public final class TradingFloor {
     private void sendFrom(@Nullable PlannedOrder first, Traffic traffic) {
         PlannedOrder order = first;
         while (order != null && order.dueMicros() <= now()) {
-            placeIfOurs(order);
+            if (newContracts.isListed(order.contract())) {
+                placeIfOurs(order);
+            }
             order = nextOfOurs(traffic);
         }
         PlannedOrder next = order;

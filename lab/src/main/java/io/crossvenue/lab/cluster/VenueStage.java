@@ -1,5 +1,6 @@
 package io.crossvenue.lab.cluster;
 
+import io.crossvenue.lab.scenario.NewShard;
 import io.crossvenue.lab.scenario.ScenarioEvent;
 import io.crossvenue.lab.scenario.Timetable;
 import io.crossvenue.venue.config.VenueEvent;
@@ -58,6 +59,11 @@ public class VenueStage implements Timetable.Stage {
     @Override
     public void place(ScenarioEvent.Place change) {
         say.accept("not played from here: " + JsonCalls.JSON.valueToTree(change));
+    }
+
+    @Override
+    public void addShard(NewShard added) {
+        say.accept("not played from here: adding shard " + added.shard());
     }
 
     @Override

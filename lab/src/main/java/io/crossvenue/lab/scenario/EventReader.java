@@ -12,7 +12,7 @@ final class EventReader {
     private static final String KINDS =
             "burst, rate, jump, faults, settings, listing, close, resolve, clockSkew, kill, stop, pause, cut, isolate, "
                     + "venueIsolate, slowLinks, slowDisk, venueCut, venueStall, venueHalt, resend, feedGap, feedFreeze, phantom, "
-                    + "cancelByHand, placement";
+                    + "cancelByHand, placement, addShard";
 
     private final Scenario scenario;
     private final Outline outline;
@@ -47,6 +47,7 @@ final class EventReader {
             case "rate" -> binder.bind(item.without("do"), path, ScenarioEvent.Rate.class);
             case "kill", "stop", "pause", "cut", "isolate", "venueIsolate", "clockSkew", "slowLinks", "slowDisk" ->
                 atRouters(item, path);
+            case "addShard" -> binder.bind(item.without("do"), path, ScenarioEvent.AddShard.class);
             case "placement" -> place(item, path);
             case "jump", "close" -> {
                 check(!item.has("venue"), path + ".venue", "is not a key of this event, which is at every venue");

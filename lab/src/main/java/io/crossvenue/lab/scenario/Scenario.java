@@ -116,7 +116,25 @@ public record Scenario(
         return "C" + contract;
     }
 
+    public static int contractNumber(String name) {
+        return Integer.parseInt(name, 1, name.length(), 10);
+    }
+
+    /** With those that events list. The venues have them all from the start. */
+    public int allContracts() {
+        return contracts
+                + NewShard.of(this).stream().mapToInt(NewShard::contracts).sum();
+    }
+
     public int shardOf(String contract) {
+        int number = contractNumber(contract);
+        if (number >= contracts) {
+            return NewShard.of(this).stream()
+                    .filter(added -> added.has(number))
+                    .findFirst()
+                    .orElseThrow()
+                    .shard();
+        }
         int own = cluster.ownShards().indexOf(contract);
         return own >= 0 ? cluster.shards() + own : OrderIds.shardOfContract(contract, cluster.shards());
     }
@@ -186,7 +204,7 @@ public record Scenario(
                 control,
                 null,
                 record,
-                contracts,
+                allContracts(),
                 null,
                 venues.size(),
                 venueNames().indexOf(name),

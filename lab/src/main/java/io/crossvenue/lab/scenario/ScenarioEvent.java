@@ -169,6 +169,23 @@ public sealed interface ScenarioEvent {
         }
     }
 
+    /**
+     * An operator adds a shard, and lists new contracts on it. They are numbered on from the last, and the load trades them once
+     * they are listed.
+     *
+     * @param contracts how many
+     * @param share of the steady orders that go to them from then on
+     */
+    record AddShard(
+            double atSec,
+            @Nullable Integer contracts,
+            @Nullable Double share) implements ScenarioEvent {
+        public AddShard {
+            Bounds.within("contracts", contracts, 1, 100_000);
+            Bounds.within("share", share, 0, 1);
+        }
+    }
+
     /** Which way a burst trades. */
     enum Sides {
         @JsonProperty("buy")

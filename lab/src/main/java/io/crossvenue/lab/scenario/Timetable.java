@@ -38,6 +38,8 @@ public final class Timetable {
                 add(scenario.sinceStartMicros(event.atSec()), () -> play(event));
             }
         }
+        NewShard.of(scenario)
+                .forEach(added -> add(scenario.sinceStartMicros(added.atSec()), () -> stage.addShard(added)));
         add(scenario.endMicros(), this::end);
         awaitNext();
     }
@@ -101,6 +103,9 @@ public final class Timetable {
 
         /** Gives the command, and does not wait for the moves. It is never undone. */
         void place(ScenarioEvent.Place change);
+
+        /** Adds the shard and then lists its contracts, without making the timetable wait. */
+        void addShard(NewShard added);
 
         /** Every event has been undone. */
         void timeOver();

@@ -37,6 +37,7 @@ public final class Coverage {
             ClockStalls.Happening.class,
             CoarserStep.Happening.class,
             Growth.Happening.class,
+            ShardAdder.Happening.class,
             CrashInAMove.Happening.class,
             Vouch.Happening.class,
             ShortRetention.Happening.class,

@@ -102,6 +102,11 @@ final class Growth {
 
     void give(Supplier<ScenarioEvent.Place> command) {
         queue.add(command);
+        watchMoves();
+    }
+
+    /** While shards move or are founded, routers are killed now and then. */
+    void watchMoves() {
         if (!watching) {
             watching = true;
             watch();
@@ -116,7 +121,10 @@ final class Growth {
 
     /** Whether a command is still to be answered, or a shard is moving. */
     boolean isBusy() {
-        return asking || !queue.isEmpty() || cluster.placement().isMoving();
+        return asking
+                || cluster.adder.isBusy()
+                || !queue.isEmpty()
+                || cluster.placement().isMoving();
     }
 
     @SuppressWarnings("FutureReturnValueIgnored")

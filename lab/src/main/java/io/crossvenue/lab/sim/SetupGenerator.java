@@ -122,6 +122,7 @@ public final class SetupGenerator {
         base.venueNames().forEach(name -> perhaps(0.6, "venues." + name + ".expiry", pick("exact", "seconds")));
         base.venueNames().forEach(name -> perhaps(0.6, "venues." + name + ".reduces", true));
         Hardships.draw(base, seed, sets, events);
+        drawNewShards(events);
         if (!events.isEmpty()) {
             sets.add("events=" + events);
         }
@@ -136,6 +137,19 @@ public final class SetupGenerator {
                 keepInMemoryMillis,
                 true,
                 burst);
+    }
+
+    /** From a stream of its own. The command refuses where a venue has too few sessions. */
+    private void drawNewShards(List<String> events) {
+        RandomGenerator own = new SplittableRandom(seed ^ "new shards".hashCode()).split();
+        Scenario drawn = ScenarioFile.of(base.source(), sets);
+        int count = own.nextInt(6) == 0 ? own.nextInt(1, 3) : 0;
+        if (drawn.venues().values().stream()
+                .allMatch(venue -> venue.sessions() == null
+                        || venue.sessions() >= drawn.cluster().firstShards() + count)) {
+            own.doubles(count, 0, base.durationSec() / 2)
+                    .forEach(atSec -> events.add("{atSec: " + atSec + ", do: addShard, contracts: 2}"));
+        }
     }
 
     private void drawVenue(String name) {

@@ -6,6 +6,7 @@ import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.desk.Role;
 import io.crossvenue.core.desk.Trader;
+import io.crossvenue.lab.scenario.NewShard;
 import io.crossvenue.lab.scenario.Scenario;
 import io.crossvenue.lab.scenario.ScenarioEvent;
 import io.crossvenue.lab.scenario.Slowness;
@@ -47,6 +48,7 @@ final class SimCluster implements Timetable.Stage {
 
     final SimVenues venues;
     final Growth growth;
+    final ShardAdder adder;
 
     private final World world;
     private final Setup setup;
@@ -76,6 +78,7 @@ final class SimCluster implements Timetable.Stage {
         placement = firstPlacement;
         slowness = new Slowness(shape);
         growth = new Growth(world, this, scenario, story);
+        adder = new ShardAdder(world, this);
         String identity = Replication.newIdentity(new SplittableRandom(scenario.seed()));
         for (int id = 0; id < peers.size(); id++) {
             routers.add(create(identity, memberAt(id, peers.get(id).host())));
@@ -92,9 +95,11 @@ final class SimCluster implements Timetable.Stage {
         return setup.scenario().shardOf(contract);
     }
 
-    /** Of those that the cluster starts with. */
+    /** Without those that are still being founded. */
     int shards() {
-        return firstPlacement.shards().size();
+        return (int) placement().shards().stream()
+                .takeWhile(shard -> !shard.isFounding())
+                .count();
     }
 
     Membership membership() {
@@ -144,6 +149,12 @@ final class SimCluster implements Timetable.Stage {
     @Override
     public void place(ScenarioEvent.Place change) {
         growth.give(() -> change);
+    }
+
+    @Override
+    public void addShard(NewShard added) {
+        adder.add(added);
+        growth.watchMoves();
     }
 
     /** A newcomer has forgotten all until it joins, so during a change only {@link Growth} can tell when another may. */

@@ -64,7 +64,7 @@ final class SimPositions {
             return;
         }
         String name = Scenario.traderName(trader);
-        int limit = Math.max(scenario.contracts(), CUSTOMERS_PAGE);
+        int limit = Math.max(scenario.allContracts(), CUSTOMERS_PAGE);
         Consumer<String> again = why -> {
             lastFailure = why;
             desk.schedule(RETRY_NS, () -> ask(trader, after, turn + 1));

@@ -1,5 +1,6 @@
 package io.crossvenue.lab.traffic;
 
+import io.crossvenue.lab.scenario.NewShard;
 import io.crossvenue.lab.scenario.OrderFlow;
 import io.crossvenue.lab.scenario.Scenario;
 import io.crossvenue.lab.scenario.ScenarioEvent;
@@ -8,6 +9,7 @@ import io.crossvenue.venue.random.Zipf;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.List;
 import java.util.PriorityQueue;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +22,8 @@ final class Arrivals {
     private final Zipf traders;
     private final Deque<RateChange> rateChanges = new ArrayDeque<>();
     private final PriorityQueue<Arrival> bursts = new PriorityQueue<>(Comparator.comparingLong(Arrival::atMicros));
+    private final List<NewShard> newShards;
+    private final RandomGenerator toNewShards;
     private final double rampMicros;
     private double perSec;
     private double steadyMicros;
@@ -29,6 +33,8 @@ final class Arrivals {
         random = Streams.of(scenario.seed(), "orders");
         contracts = new Zipf(scenario.contracts(), scenario.orders().skew());
         traders = new Zipf(scenario.traders(), scenario.orders().traderSkew());
+        newShards = NewShard.of(scenario);
+        toNewShards = Streams.of(scenario.seed(), "new shards");
         perSec = scenario.orders().perSec();
         rampMicros = scenario.orders().rampSec() * 1e6;
         int burstCount = 0;
@@ -55,12 +61,23 @@ final class Arrivals {
         Arrival arrival = new Arrival(
                 (long) steadyMicros,
                 traders.sample(random),
-                contracts.sample(random),
+                orNewer(contracts.sample(random)),
                 scenario.orders(),
                 random,
                 false);
         stepSteadyStream();
         return arrival;
+    }
+
+    private int orNewer(int drawn) {
+        int contract = drawn;
+        for (NewShard added : newShards) {
+            if (steadyMicros >= (double) scenario.sinceStartMicros(added.atSec())
+                    && toNewShards.nextDouble() < added.share()) {
+                contract = added.firstContract() + toNewShards.nextInt(added.contracts());
+            }
+        }
+        return contract;
     }
 
     /** A Poisson stream has no memory, so a gap that crosses a change of rate is drawn again from there. */

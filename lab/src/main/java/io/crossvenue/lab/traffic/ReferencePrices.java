@@ -22,7 +22,7 @@ final class ReferencePrices {
     ReferencePrices(Scenario scenario) {
         this.scenario = scenario;
         fair = new FairPrices(
-                scenario.seed(), scenario.contracts(), scenario.venues().size(), scenario.market());
+                scenario.seed(), scenario.allContracts(), scenario.venues().size(), scenario.market());
         referenceGap = scenario.market().spread().movePointRight(4).intValue() / 2 + CENT;
         for (ScenarioEvent event : scenario.events()) {
             if (event instanceof ScenarioEvent.AtVenues at && at.event() instanceof VenueEvent.Jump) {

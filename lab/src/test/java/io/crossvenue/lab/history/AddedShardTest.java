@@ -5,28 +5,35 @@ import static io.crossvenue.lab.history.Routers.RESTING;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.core.Refusal;
+import io.crossvenue.core.cancel.Lease;
 import io.crossvenue.core.cancel.OrderSelection;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.core.order.Status;
+import io.crossvenue.core.order.Stop;
 import io.crossvenue.replication.Placement;
 import io.crossvenue.replication.placement.PlacementPlanner;
 import io.crossvenue.router.front.Cursor;
 import io.crossvenue.router.front.Front;
 import io.crossvenue.router.node.Router;
 import io.crossvenue.venue.config.VenueSettings;
+import io.crossvenue.virtual.Storage;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Shards that are added to real routers. The venue lists C0 to C99. */
 class AddedShardTest {
@@ -165,6 +172,81 @@ class AddedShardTest {
         list(1);
         assertThat(routers.refusal(routers.send(front -> front.change("ops", listing(0)))))
                 .isEqualTo(Refusal.Kind.CONFLICT);
+    }
+
+    @Test
+    void aLeaseFromBeforeItHoldsOnTheNewShard() {
+        start(1, 3);
+        routers.ask(front -> front.renewLease(new Lease(new Lease.Id("ann", "bot"), 10_000), front.now()));
+        routers.addShard(false);
+        list(1);
+
+        routers.ask(front -> front.submit(NEW, RESTING.with(OrderOptions.NONE.withLease("bot"))));
+
+        routers.await(() -> routers.liveAtVenue() == 1);
+        routers.await(() -> order(NEW).stop() == Stop.LEASE);
+    }
+
+    /** Only the forgotten shard has traded since the backup, so no other can tell that anything was lost. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void aRestoreThatForgetsAShardFindsItAtTheVenue(int added) {
+        start(1, 3);
+        List<Storage.Image> backups = backUp();
+        IntStream.range(0, added).forEach(each -> routers.addShard(false));
+        list(added);
+        trade(NEW);
+        routers.ask(front -> front.submit(new OrderKey("ann", NEW.contract(), "rests"), RESTING));
+        routers.await(() -> routers.liveAtVenue() == 1);
+        routers.runFor(90_000);
+
+        restore(backups);
+
+        routers.await(() -> routers.liveAtVenue() == 0);
+        assertNoRepeatOnShard0();
+    }
+
+    @Test
+    void aRestoreThatForgetsAContractsShardLetsNoRepeatTradeOnAnother() {
+        start(1, 3);
+        routers.addShard(false);
+        List<Storage.Image> backups = backUp();
+        list(1);
+        trade(NEW);
+        routers.runFor(40_000);
+
+        restore(backups);
+
+        assertNoRepeatOnShard0();
+    }
+
+    private void assertNoRepeatOnShard0() {
+        long children = routers.childrenAtVenue();
+        assertThat(routers.refusal(routers.send(front -> front.submit(NEW, Routers.buy(7)))))
+                .isEqualTo(Refusal.Kind.FORGOTTEN);
+        assertThat(routers.shards().desk().kills()).contains(Kill.DESK);
+        routers.ask(front -> front.change("ops", new DeskChange.SetKill(Kill.DESK, false)));
+        list(0);
+
+        assertThat(routers.refusal(routers.send(front -> front.submit(NEW, Routers.buy(7)))))
+                .isEqualTo(Refusal.Kind.FORGOTTEN);
+        assertThat(routers.childrenAtVenue()).isEqualTo(children);
+        assertThat(trade(new OrderKey("ann", NEW.contract(), "another")).status())
+                .isEqualTo(Status.FILLED);
+    }
+
+    private List<Storage.Image> backUp() {
+        routers.runFor(1_000);
+        return routers.nodes.stream().map(node -> node.machine.disk().copy()).toList();
+    }
+
+    private void restore(List<Storage.Image> backups) {
+        routers.nodes.forEach(node -> node.machine.powerOff());
+        routers.nodes.forEach(node -> node.machine.disk().restore(backups.get(node.id)));
+        routers.nodes.forEach(Routers.Node::start);
+        routers.awaitReady();
+        routers.reopen();
+        routers.await(() -> !routers.ask(front -> CompletableFuture.completedFuture(front.reopening())));
     }
 
     private void start(int shards, int count) {

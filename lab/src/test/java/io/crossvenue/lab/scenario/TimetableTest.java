@@ -70,6 +70,9 @@ class TimetableTest implements Timetable.Stage {
     public void place(ScenarioEvent.Place change) {}
 
     @Override
+    public void addShard(NewShard added) {}
+
+    @Override
     public void timeOver() {
         note("over");
     }

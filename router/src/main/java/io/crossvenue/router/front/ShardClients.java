@@ -65,6 +65,15 @@ final class ShardClients {
         }
     }
 
+    boolean anyForgotOrders() {
+        for (int shard = 0; shard < placed.size(); shard++) {
+            if (placed.get(shard).links.forgotOrders()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     void deskHeard(Desk newer) {
         desk = newer;
         List.copyOf(placed).forEach(client -> client.links.deskHeard(newer));

@@ -97,6 +97,10 @@ final class ShardDispatch {
         if (cluster.isEmpty()) {
             return CompletableFuture.failedFuture(
                     new Refusal(Kind.UNAVAILABLE, "this router is still recovering from its peers"));
+        } else if (shard >= placed() && shards.open().get(0).reopening()) {
+            return CompletableFuture.failedFuture(new Refusal(
+                    Kind.UNAVAILABLE,
+                    "after a restart, the cluster calls no order unknown until every venue has listed its children"));
         } else if (shard < 0 || shard >= placed()) {
             return CompletableFuture.failedFuture(new Refusal(Kind.NOT_FOUND, "unknown order"));
         } else if (!view.knowsKeys() && view.desk().trader(by) != null) {

@@ -37,6 +37,7 @@ final class ShardLinks {
     private long dueVersion;
     private long seenVersion;
     private int shardsTold;
+    private boolean forgotOrders;
     private Consumer<List<DeskStop>> watcher = stops -> {};
 
     /** Hears the replicas. */
@@ -117,6 +118,11 @@ final class ShardLinks {
     /** The newest version that a sound replica had applied when one last spoke; 0 if none has. */
     long seenVersion() {
         return seenVersion;
+    }
+
+    /** See {@link Notice.Role#forgotOrders}. It stands while the shard is away. */
+    boolean forgotOrders() {
+        return forgotOrders;
     }
 
     /** The most open shards that a replica has told of. */
@@ -267,6 +273,7 @@ final class ShardLinks {
             boolean wasClosed = from.role().reopening();
             from.announced(role);
             shardsTold = Math.max(shardsTold, role.shards());
+            forgotOrders = role.leadingTerm() > 0 ? role.forgotOrders() : forgotOrders || role.forgotOrders();
             if (from.equals(leader) && role.reopening() != wasClosed) {
                 listener.leaderOpenedOrClosed();
             }

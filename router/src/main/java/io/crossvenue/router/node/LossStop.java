@@ -30,7 +30,7 @@ final class LossStop {
         this.context = context;
         this.loop = loop;
         this.losers = losers;
-        trading = context.shardsPlaced().get();
+        trading = context.shardsPlaced();
     }
 
     /** Call it on the loop on which shards' health is answered. {@code losers} are the shards that have accepted a loss. */

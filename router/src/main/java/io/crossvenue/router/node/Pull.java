@@ -47,7 +47,7 @@ final class Pull {
         kill.start(operator);
         begun = true;
         if (report().done()) {
-            sessions = IntStream.range(0, context.shardsPlaced().get())
+            sessions = IntStream.range(0, context.shardsPlaced())
                     .boxed()
                     .flatMap(shard -> context.settings().venues().stream().map(venue -> logOn(cluster, shard, venue)))
                     .toList();
@@ -63,7 +63,7 @@ final class Pull {
     }
 
     private Stream<PullReport.Session> unreachable() {
-        return IntStream.range(0, context.shardsPlaced().get()).boxed().flatMap(this::unreachable);
+        return IntStream.range(0, context.shardsPlaced()).boxed().flatMap(this::unreachable);
     }
 
     private Stream<PullReport.Session> unreachable(int shard) {
@@ -86,7 +86,7 @@ final class Pull {
                 terms,
                 cluster,
                 shard,
-                context.shardsPlaced().get(),
+                context.shardsPlaced(),
                 venue.adapter(),
                 context.dialer(
                         loop,

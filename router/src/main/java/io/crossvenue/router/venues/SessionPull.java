@@ -2,23 +2,19 @@ package io.crossvenue.router.venues;
 
 import io.crossvenue.adapter.OrderSession;
 import io.crossvenue.adapter.VenueAdapter;
-import io.crossvenue.core.RoutingEvent;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.gateway.Gateway;
 import io.crossvenue.core.gateway.MassStatus;
 import io.crossvenue.core.gateway.QueryPace;
 import io.crossvenue.core.gateway.QueryTiming;
-import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.core.venue.ListedChild;
-import io.crossvenue.core.venue.VenueReport;
 import io.crossvenue.platform.Host;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Takes over one shard's session at one venue, cancels until the venue lists nothing live, and logs out. It logs on only
@@ -165,44 +161,5 @@ public final class SessionPull implements MassStatus.Reader {
             gateway.disconnected();
             session.logOut("an operator's pull has ended");
         }
-    }
-
-    /** Reports are left for the next leader, which asks about every open child. */
-    private static final class NoLedger implements Gateway.Listener {
-        @Override
-        public @Nullable Child report(String venue, VenueReport.Found report, int queries) {
-            return null;
-        }
-
-        @Override
-        public void logCancel(long order, String venue, String childId, Runnable send) {
-            throw new IllegalStateException("a pull watches no child");
-        }
-
-        @Override
-        public void logReduction(long order, String childId, long size, Runnable send) {}
-
-        @Override
-        public boolean reduced(long order, String childId, long size) {
-            return false;
-        }
-
-        @Override
-        public void unacknowledged(long order, String childId) {}
-
-        @Override
-        public void waitChanged(long order) {}
-
-        @Override
-        public void absent(long order, String childId, int queries) {}
-
-        @Override
-        public void untrustworthy(String venue, String childId, String how) {}
-
-        @Override
-        public void alert(String venue, String text) {}
-
-        @Override
-        public void count(RoutingEvent event) {}
     }
 }

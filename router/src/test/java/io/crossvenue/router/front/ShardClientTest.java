@@ -469,7 +469,8 @@ class ShardClientTest {
                         reopening,
                         false,
                         List.of(),
-                        1));
+                        1,
+                        false));
             }
         }
 

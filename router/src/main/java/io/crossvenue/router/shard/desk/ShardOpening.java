@@ -5,38 +5,51 @@ import io.crossvenue.core.desk.AddedShard;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Revision;
 import io.crossvenue.core.ledger.Ledger;
-import io.crossvenue.replication.Placement;
 import io.crossvenue.replication.ShardPlacement;
 import io.crossvenue.router.shard.leader.LeaderTerm;
+import io.crossvenue.router.shard.leader.LeaseKeeper;
 import io.crossvenue.router.shard.leader.RouterContext;
-import java.util.function.Supplier;
 
 /**
- * An added shard's leader asks shard 0 to open it, once that can refuse no order: it has the desk, it has heard from the
- * venues, and it waits for no operator. It asks again until the desk shows that.
+ * An added shard's leader asks shard 0 to open it, once that can refuse no order: it has the desk and the bots' leases, it has
+ * heard from the venues, and it waits for no operator. It asks again until the desk shows that.
  */
-public record ShardOpening(RouterContext context, LeaderTerm term, Ledger committed, Supplier<Placement> placement) {
+public record ShardOpening(RouterContext context, LeaderTerm term, Ledger committed, LeaseKeeper leases) {
 
     private static final long LOOK_NS = 100 * Time.MILLIS;
     private static final long ASK_AGAIN_NS = 1_000 * Time.MILLIS;
 
     public void start() {
         if (committed.ids().shard() >= context.settings().membership().shards()) {
-            look();
+            term.after(LOOK_NS, this::look);
         }
     }
 
-    /** It goes on looking, since the desk of a restored cluster may lose the opening. */
+    /** It goes on looking, since a restored cluster's desk may lose the opening. */
     private void look() {
         int shard = committed.ids().shard();
-        int open = context.shards(committed.desk()).count();
-        ShardPlacement.Added added = placement.get().shard(shard).added();
-        boolean due = open == shard && added != null && added.founded() && isReady();
+        ShardPlacement.Added added = context.growth().placement().shard(shard).added();
+        boolean due = openShards() == shard && added != null && added.founded() && isReady();
         if (due) {
-            context.reviser()
-                    .accept(Revision.UPKEEP, new DeskChange.OpenShard(new AddedShard(shard, added.reserved())));
+            DeskChange open = new DeskChange.OpenShard(new AddedShard(shard, added.reserved()));
+            copyLeases(() -> {
+                context.reviser().accept(Revision.UPKEEP, open);
+                term.after(LOOK_NS, () -> copyLeases(() -> {})); // For those that began meanwhile.
+            });
         }
-        term.after(due || open > shard ? ASK_AGAIN_NS : LOOK_NS, this::look);
+        term.after(due || openShards() > shard ? ASK_AGAIN_NS : LOOK_NS, this::look);
+    }
+
+    private void copyLeases(Runnable then) {
+        context.growth()
+                .leases(live -> term.execute(() -> {
+                    leases.adopt(live);
+                    term.whenCommitted(then);
+                }));
+    }
+
+    private int openShards() {
+        return context.shards(committed.desk()).count();
     }
 
     private boolean isReady() {

@@ -52,7 +52,7 @@ public final class DeskCatchUp {
         this.replica = replica;
         workingAtNs = loop.nowNs();
         latest = new Return();
-        looking = context.shardsPlaced().get() > 1 || shard > 0;
+        looking = context.shardsPlaced() > 1 || shard > 0;
         if (looking) {
             loop.schedule(LOOK_NS, this::look);
         }

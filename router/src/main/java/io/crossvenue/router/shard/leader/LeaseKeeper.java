@@ -19,6 +19,7 @@ import io.crossvenue.router.call.Notice;
 import io.crossvenue.router.shard.reads.SharedConfirmations;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -97,6 +98,9 @@ public final class LeaseKeeper {
     public void start(CallHandlers handlers) {
         handlers.on(Call.RenewLease.class, (caller, call) -> renew(caller, call.lease()));
         handlers.on(Call.ProlongLease.class, (caller, call) -> prolong(caller, call.lease()));
+        handlers.on(
+                Call.ShowLeases.class,
+                (caller, call) -> term.tellWhenCommitted(caller, new Notice.LeasesAre(caller.id(), leases().all())));
         // The last leader may have had a renewal at any time until now, so no older one may change a length.
         ChangeDate unknown = new ChangeDate(0, term.wallMicros(), 0, 0);
         for (Lease lease : leases().all()) {
@@ -110,6 +114,16 @@ public final class LeaseKeeper {
         term.leader.propose(new CancelCommand.InheritLeases());
         term.holdWhile(this::botMayBeDead);
         look();
+    }
+
+    /** A new shard begins each of these that it lacks, so that no bot has to renew before it can trade there. */
+    public void adopt(List<Lease> elsewhere) {
+        for (Lease lease : elsewhere) {
+            if (leases().get(lease.id()) == null) {
+                term.leader.propose(new CancelCommand.PutLease(lease));
+                keep(lease.id(), new Renewal(timerOfAge(lease, 0), ChangeDate.NONE));
+            }
+        }
     }
 
     /** An outage can put off a lapse, but it is no sign of life. */

@@ -43,7 +43,7 @@ import org.jspecify.annotations.Nullable;
  * What all shards on one router share.
  *
  * @param venuesCut for fault drills: while set, nothing passes between this router and the venues
- * @param shardsPlaced how many shards the placement has, with those that are being added
+ *
  * @param shardsHeld the most shards that any router holds, or is to get
  * @param reviser asks shard 0 for a change to the desk in someone's name, from any thread, and does not say how it went
  */
@@ -56,10 +56,11 @@ public record RouterContext(
         RouterLoad load,
         BiConsumer<String, DeskChange> reviser,
         Health health,
+        ShardGrowth growth,
         LimitExchange limits,
         SpeedSurvey speed,
         AtomicBoolean venuesCut,
-        AtomicInteger shardsPlaced,
+
         AtomicInteger shardsHeld,
         AdapterFaults adapterFaults,
         Map<String, EarlyDialNetwork> venueNetworks) {
@@ -72,6 +73,7 @@ public record RouterContext(
             RouterLoad load,
             BiConsumer<String, DeskChange> reviser,
             Health health,
+            ShardGrowth growth,
             LimitExchange limits,
             SpeedSurvey speed,
             Supplier<LinkQuality> toVenues) {
@@ -84,10 +86,10 @@ public record RouterContext(
                 load,
                 reviser,
                 health,
+                growth,
                 limits,
                 speed,
                 new AtomicBoolean(),
-                new AtomicInteger(settings.membership().shards()),
                 new AtomicInteger(1),
                 new AdapterFaults(host),
                 settings.venues().stream()
@@ -95,6 +97,11 @@ public record RouterContext(
                                 venue -> venue.terms().name(),
                                 venue -> new EarlyDialNetwork(new SlowNetwork(
                                         sockets.network(venue.tls()), host, address -> toVenues.get())))));
+    }
+
+    /** With those that are being added. */
+    public int shardsPlaced() {
+        return growth.placement().shards().size();
     }
 
     public Shards shards(Desk desk) {

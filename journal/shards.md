@@ -1,0 +1,50 @@
+# A shard for each contract, and shards added while trading
+
+## The problem
+
+A hash of its name gave each contract its shard, so a final's contract shared its thread with a third of the desk, and the number of shards was fixed for ever.
+In a prototype, a thread of its own for C0 took `big-night`'s p99 from 1,308 ms to 220. Contracts expire within days and a big event is known beforehand, so placing new contracts is enough. Moving one would have to carry its ids, repeats, positions and children.
+
+## Who says that a shard exists
+
+The placement adds a shard, and the desk opens it. The new shard's own leader asks for that once it has the desk, the leases and every venue's list, so an interrupted command leaves nothing half done.
+
+| Option | Why not, or why |
+|---|---|
+| An `open` flag in the placement, which format 7 first had | Nothing orders a placement against a listing or a kill. A front could list a contract on a shard that another front's cancel-all then skipped. |
+| A restart of each router, to size its arrays | It was the design review's plan. It costs a failover for each router. |
+| **A revision of the desk** | Listings follow it in one log, and the ledgers can check it. |
+
+A replica states the number of open shards in its role, which it sends before any answer. A call for all shards therefore learns of a new one from shard 0's answer at the latest, and asks it too before it ends.
+A front asks shard 0 for the newest desk before it routes a name that it does not know. A cursor that lacks a shard stands at 0 there.
+
+## Starting a Raft group with no `init`
+
+An empty folder normally counts as a lost disk. While the placement calls a shard unfounded, a replica with an empty folder writes the log that `init` would have, and recovers with no witness. A router that does so by an outdated placement is then only an old disk, which recovery already handles.
+The price is that all of the new shard's routers must be up. With a witness a majority would do, but an erased router and a lagging one could then found the shard a second time and lose its orders. Retiring a dead router lets the shard begin elsewhere.
+
+## Which shard by default
+
+The unreserved one with the fewest contracts that have no result. An upload of 30,000 levels the shards exactly, after one count of the desk off the API's thread.
+Rates of orders were not used: a new contract's future rate is unknown, and a whole upload would follow one reading. A hash would have put a repeated listing on the same shard, but gives a new shard no more than the full ones.
+
+## A restore that forgets
+
+**A contract's shard.** The contract may be listed again elsewhere, where no forgotten order has its name. So while any shard has forgotten orders, a front asks it before it submits an order for a contract that names its shard. That costs nothing until a loss.
+
+**A whole shard.** If only that shard traded since the backup, no other sees a loss.
+
+| Option | Why not, or why |
+|---|---|
+| List added shards in the cluster's file | It is safe only if an operator remembers, and needs the file on every router. |
+| After any start with no witness, refuse undated orders on new contracts | Every power cut would refuse plain HTTP clients for a week, and the forgotten children would stay live. |
+| Log on as each of the 64 possible shards | Too many logons for a real venue, at every power cut. |
+| **Log on as the next three, and go on while they have children** | A shard that is found is added again, and the existing check names and cancels its children. |
+
+What this leaves: a forgotten shard behind three that never traded at any venue; a restarted front that reaches no replica of the shard with the forgotten orders; and orders beyond the 250,000 that a shard names, if their contract is listed again on another shard.
+Adding the shards again and listing each contract where it was closes all three, and the runbook says to.
+
+## Wrong guesses
+
+- A bot's last renewal could not be replayed to the new shard: a renewal lapses after 3 s, and a lease may last a day. The shard copies shard 0's leases instead.
+- A new shard's first list went back only a minute, to its own birth. It would have missed its earlier life, so it now goes back as far as orders are kept.
