@@ -41,8 +41,8 @@ Rates of orders were not used: a new contract's future rate is unknown, and a wh
 | Log on as each of the 64 possible shards | Too many logons for a real venue, at every power cut. |
 | **Log on as the next three, and go on while they have children** | A shard that is found is added again, and the existing check names and cancels its children. |
 
-What this leaves: a forgotten shard behind three that never traded at any venue; a restarted front that reaches no replica of the shard with the forgotten orders; and orders beyond the 250,000 that a shard names, if their contract is listed again on another shard.
-Adding the shards again and listing each contract where it was closes all three, and the runbook says to.
+What this leaves: a forgotten shard behind three that never traded at any venue, or a backup from before the first start; a restarted front that reaches no replica of the shard with the forgotten orders; and orders beyond the 250,000 that a shard names, if their contract is listed again on another shard.
+Adding the shards again and listing each contract where it was closes all of these, and the runbook says to.
 
 ## Wrong guesses
 

@@ -81,6 +81,7 @@ class HeldUpRequestsTest {
                     ""),
             new Call("undoAdjustment", "", "booked"),
             new Call("waiveVenue", "", "alder"),
+            new Call("retireVenue", "", "cedar"),
             new Call("reopen", "", ""),
             new Call("pickDeskCopy", "{'copy':'0123456789abcdef'}", ""),
             new Call("handOver", "", ""),

@@ -77,6 +77,8 @@ class HttpApiTest {
         api.call(200, operator, "getPlacement", "");
         api.call(409, operator, "changePlacement", "{'retire':9}");
         api.call(202, operator, "changePlacement", "{'replicas':3}");
+        api.call(200, operator, "setKill", "{'scope':'venue','name':'cedar','on':true}");
+        api.call(200, operator, "retireVenue", "", "cedar");
 
         String message = terminal.ok("watch --count 1 --json");
         assertThat(api.mismatch("Order", message)).isEmpty();
@@ -207,6 +209,7 @@ class HttpApiTest {
         api.call(200, operator, "setKill", "{'scope':'contract','name':'C19','on':true}");
         api.call(422, trader, "submitOrder", order("killed", "C19", 1, "0.50", "ioc"));
         api.call(200, operator, "setVenueTerms", "{'queriesPerSec':500}", "cedar");
+        api.call(409, operator, "retireVenue", "", "cedar");
         api.call(
                 200,
                 operator,

@@ -10,6 +10,7 @@ import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Revision;
 import io.crossvenue.core.desk.Shards;
 import io.crossvenue.core.desk.Trader;
+import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.router.front.Front;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -71,6 +72,10 @@ final class DeskEditor {
                         basis.trader(trader.name()) != null && basis.isBroker(trader.name()) != trader.broker())
                 .map(Trader::name)
                 .toList());
+    }
+
+    CompletableFuture<?> checkRetirement(VenueTerms venue) {
+        return venue.retired() ? CompletableFuture.completedFuture(venue) : front.checkVenueRetirement(venue.name());
     }
 
     CompletableFuture<Desk> change(HttpCall call, DeskChange change) {

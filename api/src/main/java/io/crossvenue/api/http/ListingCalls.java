@@ -134,6 +134,15 @@ final class ListingCalls {
                 .thenApply(desk -> venue(call, desk));
     }
 
+    /** The guard refuses it if the switch was lifted, or a position adjusted, while the shards were being asked. */
+    CompletableFuture<HttpAnswer> retireVenue(HttpCall call) {
+        Desk basis = editor.desk();
+        VenueTerms venue = named(call, basis);
+        return editor.checkRetirement(venue)
+                .thenCompose(idle -> editor.amend(call, basis, new DeskChange.PutVenues(List.of(venue.retiring()))))
+                .thenApply(desk -> venue(call, desk));
+    }
+
     private Guarantees guarantees(String venue) {
         Guarantees guarantees = router.guarantees(venue);
         if (guarantees == null) {

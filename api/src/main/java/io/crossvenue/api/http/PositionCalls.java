@@ -88,7 +88,7 @@ final class PositionCalls {
         call.query();
         return front.balances()
                 .thenApply(reported -> HttpAnswer.ok(
-                        front.desk().venues(),
+                        front.desk().venuesInUse(),
                         (out, venues) -> out.list(
                                 "balances",
                                 venues,

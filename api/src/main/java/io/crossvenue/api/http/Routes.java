@@ -242,6 +242,7 @@ final class Routes {
         operator(GET, "/kills", "listKills", risk::kills);
         add(PUT, "/v1/admin/kills", new Operation("setKill", Access.STOPPER, null, BODY_BYTES_MAX, risk::setKill));
         operator(PATCH, "/venues/:venue", "setVenueTerms", listings::setVenueTerms);
+        operator(DELETE, "/venues/:venue", "retireVenue", inTime(bare(listings::retireVenue)));
         operator(PUT, "/venues/:venue/fee", "setFee", listings::setFee);
         operator(DELETE, "/venues/:venue/fee/:from", "withdrawFee", bare(listings::withdrawFee));
         operator(PUT, "/contracts/:contract", "putContract", listings::putContract);

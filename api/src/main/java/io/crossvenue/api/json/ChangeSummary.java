@@ -146,6 +146,7 @@ public final class ChangeSummary {
                                 Dollars.priceText(venue.tick()),
                                 venue.messagesPerSec(),
                                 venue.queriesPerSec())
+                + (venue.retired() ? " retired" : "")
                 + (venue.sizeStep() == Sizes.ONE ? "" : " in steps of " + Sizes.text(venue.sizeStep()))
                 + (venue.selfTrade() == SelfTrade.CANCEL_NEW ? "" : " " + Words.of(venue.selfTrade()));
     }

@@ -257,7 +257,8 @@ public final class DeskJson {
                     .price("tick", venue.tick())
                     .number("messagesPerSec", venue.messagesPerSec())
                     .number("queriesPerSec", venue.queriesPerSec())
-                    .object("fee", venue.feeAt(wallMicros), DeskJson::fee);
+                    .object("fee", venue.feeAt(wallMicros), DeskJson::fee)
+                    .flag("retired", venue.retired());
             List<AnnouncedFee> announced = venue.announcedAfter(wallMicros);
             if (!announced.isEmpty()) {
                 AnnouncedFee next = announced.get(0);

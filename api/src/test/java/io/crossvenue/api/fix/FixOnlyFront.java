@@ -114,6 +114,11 @@ abstract class FixOnlyFront implements Front {
     }
 
     @Override
+    public CompletableFuture<?> checkVenueRetirement(String venue) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
     public CompletableFuture<?> checkRetirement(String contract) {
         return checkListings(List.of());
     }

@@ -202,6 +202,11 @@ final class ScriptedFront implements Front {
     }
 
     @Override
+    public CompletableFuture<?> checkVenueRetirement(String venue) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
     public CompletableFuture<?> checkRetirement(String contract) {
         afterRetirementCheck.run();
         return checkListings(List.of());

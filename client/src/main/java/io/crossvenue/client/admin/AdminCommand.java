@@ -32,6 +32,7 @@ import picocli.CommandLine.Command;
             AdjustmentCommands.Show.class,
             ListingCommands.Venues.class,
             ListingCommands.SetVenue.class,
+            ListingCommands.RetireVenue.class,
             ListingCommands.SetFee.class,
             ListingCommands.WithdrawFee.class,
             ListingCommands.PutContract.class,

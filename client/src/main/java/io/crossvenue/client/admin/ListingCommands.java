@@ -81,6 +81,23 @@ final class ListingCommands {
     }
 
     @Command(
+            name = "retire-venue",
+            description =
+                    "Remove a venue for good. It needs its kill switch on, and no unsettled child or unpaid position there.")
+    static final class RetireVenue extends OperatorCommand {
+
+        @Parameters(paramLabel = "VENUE", description = "Its name.")
+        String venue;
+
+        @Override
+        protected void run(ApiClient api) throws IOException, InterruptedException {
+            show(
+                    api.call("DELETE", admin("venues", venue), null),
+                    (out, retired) -> out.line(retired, "{name} has retired."));
+        }
+    }
+
+    @Command(
             name = "fee",
             description =
                     "Correct a venue's fee schedule, or announce one. What you leave out stays as it is. A contract at price p costs quadratic * p * (1 - p) + notional * p + flat.")
@@ -272,7 +289,7 @@ final class ListingCommands {
                         .valueStream()
                         .map(fee -> fee.<ObjectNode>deepCopy().<JsonNode>set("name", venue.path("name"))))
                 .toList();
-        out.table(venues, "name finality selfTrade tick sizeStep messagesPerSec queriesPerSec")
+        out.table(venues, "name finality selfTrade tick sizeStep messagesPerSec queriesPerSec retired")
                 .section(
                         "Fees (quadratic, notional, flat)",
                         venues,

@@ -2,6 +2,7 @@ package io.crossvenue.core.desk;
 
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.RefusalCode;
+import io.crossvenue.core.order.Listing;
 import java.util.Objects;
 
 /** Whether new contracts, results and adjustments fit the desk. Shard 0's leader asks before it saves an operator's change. */
@@ -28,6 +29,14 @@ public final class ContractRules {
         Contract old = desk.contract(name);
         if (old != null && !Objects.equals(old.shard(), next.shard())) {
             throw new Refusal(Refusal.Kind.CONFLICT, name + " is listed on another shard, and a contract cannot move");
+        }
+        for (Listing listing : next.listings()) {
+            if (desk.retiredVenues().contains(listing.venue())
+                    && (old == null || !listing.equals(old.on(listing.venue())))) {
+                throw new Refusal(
+                        Refusal.Kind.CONFLICT,
+                        listing.venue() + " has retired, so " + name + " can get no symbol there");
+            }
         }
         if (old != null && !desk.ends().resolution(name).isEmpty() && next.hasSymbolBeyond(old, desk.venues())) {
             throw new Refusal(

@@ -28,7 +28,7 @@ public enum ContractState {
         if (resolution.isEmpty()) {
             return contract.closesAtMicros() != 0 && contract.closesAtMicros() <= nowMicros ? CLOSED : OPEN;
         }
-        return desk.venues().stream()
+        return desk.venuesInUse().stream()
                         .allMatch(venue -> contract.on(venue.name()) == null || resolution.on(venue.name()) != null)
                 ? RESOLVED
                 : CLOSED;

@@ -27,6 +27,7 @@ public final class Desk {
 
     private DeskHistory history = DeskHistory.EMPTY;
     private Map<String, VenueTerms> venues = Map.of();
+    private List<String> retiredVenues = List.of();
     private ContractTable contracts = ContractTable.EMPTY;
     private ContractEnds ends = ContractEnds.NONE;
     private Adjustments adjustments = Adjustments.NONE;
@@ -229,6 +230,7 @@ public final class Desk {
         Desk next = new Desk();
         next.history = history;
         next.venues = venues;
+        next.retiredVenues = retiredVenues;
         next.contracts = contracts;
         next.ends = ends;
         next.adjustments = adjustments;
@@ -276,6 +278,15 @@ public final class Desk {
 
     public Collection<VenueTerms> venues() {
         return venues.values();
+    }
+
+    /** Those that have not retired. */
+    public List<VenueTerms> venuesInUse() {
+        return venues.values().stream().filter(venue -> !venue.retired()).toList();
+    }
+
+    public List<String> retiredVenues() {
+        return retiredVenues;
     }
 
     public @Nullable VenueTerms venue(String name) {
@@ -415,14 +426,20 @@ public final class Desk {
         return null;
     }
 
+    /** A retired venue has no switch, and is off for good. */
     public boolean venueKilled(String venue) {
-        return !kills.isEmpty() && kills.contains(new Kill(Kill.Scope.VENUE, venue));
+        return retiredVenues.contains(venue) || (!kills.isEmpty() && kills.contains(new Kill(Kill.Scope.VENUE, venue)));
     }
 
     /** Only for a desk that nobody has seen yet. */
     private void apply(DeskChange change, long atMicros) {
         if (change instanceof DeskChange.PutVenues put) {
             venues = with(venues, put.venues(), VenueTerms::name);
+            retiredVenues = venues.values().stream()
+                    .filter(VenueTerms::retired)
+                    .map(VenueTerms::name)
+                    .toList();
+            kills = kills.stream().filter(kill -> !isOfRetiredVenue(kill)).toList();
         } else if (change instanceof DeskChange.PutContracts put) {
             contracts = contracts.with(put.contracts());
         } else if (change instanceof DeskChange.Resolve resolve) {
@@ -493,7 +510,17 @@ public final class Desk {
         return copy().applyIfPossible(new DeskChange.SetKill(kill, true), 0);
     }
 
+    private boolean isOfRetiredVenue(Kill kill) {
+        return kill.scope() == Kill.Scope.VENUE && retiredVenues.contains(kill.name());
+    }
+
     private void setKill(Kill kill, boolean on) {
+        if (isOfRetiredVenue(kill)) {
+            if (!on) {
+                throw new Refusal(Refusal.Kind.CONFLICT, kill.name() + " has retired, and cannot be switched on again");
+            }
+            return;
+        }
         switch (kill.scope()) {
             case DESK -> Refusal.require(kill.name().isEmpty(), "the desk's kill switch takes no name");
             case TRADER -> known("trader", this::trader, kill.name());

@@ -174,6 +174,10 @@ public record VenueTerms(
         return edited(draft -> draft.sizeStep = step);
     }
 
+    public VenueTerms retiring() {
+        return edited(draft -> draft.retired = true);
+    }
+
     public VenueTerms loggingOnAs(String logon) {
         return edited(draft -> draft.logonName = logon);
     }
@@ -240,7 +244,7 @@ public record VenueTerms(
                 draft.logonName,
                 draft.sizeStep,
                 selfTradeScope,
-                retired);
+                draft.retired);
     }
 
     /** The terms that can change. The record's own components are stored, so they cannot be regrouped. */
@@ -254,8 +258,10 @@ public record VenueTerms(
         SelfTrade selfTrade;
         String logonName;
         long sizeStep;
+        boolean retired;
 
         Draft(VenueTerms old) {
+            retired = old.retired;
             finality = old.finality;
             tick = old.tick;
             messagesPerSec = old.messagesPerSec;

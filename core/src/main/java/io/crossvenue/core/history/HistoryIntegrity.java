@@ -391,7 +391,7 @@ public final class HistoryIntegrity implements History {
 
     /** A venue that this shard's backup did not know of may hold its forgotten children all the same. */
     public boolean awaitNewVenues() {
-        List<String> unlisted = ledger.desk().venues().stream()
+        List<String> unlisted = ledger.desk().venuesInUse().stream()
                 .map(VenueTerms::name)
                 .filter(venue -> lists(venue) == 0 && !restart.unchecked().contains(venue))
                 .toList();

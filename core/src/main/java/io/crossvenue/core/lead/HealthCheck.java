@@ -28,7 +28,7 @@ public final class HealthCheck {
     /** Tell it only once all that has been proposed is committed. */
     public static ShardHealth of(Ledger committed, Leader leader, Market market, int router, long wallMicros) {
         List<ShardHealth.UnknownChild> unknown = new ArrayList<>();
-        for (VenueTerms venue : committed.desk().venues()) {
+        for (VenueTerms venue : committed.desk().venuesInUse()) {
             Gateway gateway = leader.gateway(venue.name());
             gateway.waitingChildIds()
                     .filter(id -> gateway.waitedNs(id) >= UNKNOWN_AFTER_NS)
@@ -52,7 +52,7 @@ public final class HealthCheck {
                         .map(order -> new ShardHealth.PausedOrder(
                                 order.id(), order.key().trader(), order.key().contract()))
                         .toList(),
-                committed.desk().venues().stream()
+                committed.desk().venuesInUse().stream()
                         .map(venue -> venue(committed, leader, market, venue.name()))
                         .toList(),
                 unknown.size(),

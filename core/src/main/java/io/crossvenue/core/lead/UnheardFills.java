@@ -23,7 +23,7 @@ public final class UnheardFills {
      */
     public static Optional<Refusal> before(long toMicros, String owner, Leader leader, long wallMicros) {
 
-        for (VenueTerms venue : leader.ahead().desk().venues()) {
+        for (VenueTerms venue : leader.ahead().desk().venuesInUse()) {
             Gateway gateway = leader.gateway(venue.name());
             long aheadMicros = gateway.loggedOn() ? gateway.firstArrivalMicros() - wallMicros : 0;
             if (wallMicros + aheadMicros < toMicros) {

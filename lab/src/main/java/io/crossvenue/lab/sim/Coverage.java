@@ -38,6 +38,7 @@ public final class Coverage {
             CoarserStep.Happening.class,
             Growth.Happening.class,
             ShardAdder.Happening.class,
+            VenueRetirement.Happening.class,
             CrashInAMove.Happening.class,
             Vouch.Happening.class,
             ShortRetention.Happening.class,

@@ -1,5 +1,6 @@
 package io.crossvenue.lab.sim;
 
+import io.crossvenue.core.Refusal;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.OrderOptions;
@@ -87,7 +88,15 @@ final class FrontDialer implements Dialer {
 
     @Override
     public void readBook(int router, int trader, String contract, Consumer<Boolean> answer) {
-        look(router, front -> front.book(contract, Outcome.YES), answer);
+        look(
+                router,
+                front -> front.book(contract, Outcome.YES).thenApply(book -> {
+                    if (!front.desk().knowsContract(contract)) { // As the API does.
+                        throw new Refusal(Refusal.Kind.NOT_FOUND, front.desk().whyNoContract(contract));
+                    }
+                    return book;
+                }),
+                answer);
     }
 
     @Override

@@ -153,6 +153,7 @@ public final class Simulation {
                 new LongOutage(after, reopener).perhapsStrike(found);
                 if (!new ScarceSessions(after).perhapsStrike(found)) {
                     new RescueKill(after).perhapsStrike(found);
+                    new VenueRetirement(after).perhapsRetire(found);
                 }
             }
         }

@@ -39,6 +39,7 @@ class CampaignTest {
      *   <li>{@code PLACEMENT_UNPROVEN}: It needs a restore while most other routers are silent. See
      *       {@code MoveTest.routersRestoredFromBeforeAMoveWaitForWordFromTheOthers}.
      *   <li>{@code REPEATS_DISMISSED}: A seed's burst seldom outlasts its repeats. See {@code FloodTest}.
+     *   <li>{@code FORGOTTEN_SHARD_FOUND}: Few seeds take their backups before they add a shard. See {@code AddedShardTest}.
      *   <li>{@code ADAPTER_THREW}: The built-in adapter throws nothing. See {@code AdapterFaultsTest}.
      * </ul>
      */
@@ -55,6 +56,7 @@ class CampaignTest {
             "ReplicationEvent.WITNESS_AHEAD_OF_ALL",
             "RouterEvent.ADAPTER_THREW",
             "RouterEvent.FOREIGN_CHILD_LISTED",
+            "RouterEvent.FORGOTTEN_SHARD_FOUND",
             "RouterEvent.REPEATS_DISMISSED",
             "RouterEvent.VENUE_SESSION_UNSTEADY",
             "RoutingEvent.SUCCESSORS_CHILD_HEARD_OF",

@@ -29,6 +29,7 @@ public final class Feeds {
 
     private final List<Source> sources;
     private final List<FeedReader> readers = new ArrayList<>();
+    private List<String> retired = List.of();
     private boolean anyLeads;
 
     FeedLeads leads = new FeedLeads();
@@ -68,6 +69,16 @@ public final class Feeds {
 
     void subscribe(FeedQueue queue, int venue, long connection, Map<Integer, String> symbols, int newlyDropped) {
         readers.get(venue).subscribe(connection, queues.indexOf(queue), symbols, newlyDropped);
+    }
+
+    /** Stops reading these venues' feeds for good. Call it on the loop. */
+    public void retire(List<String> venues) {
+        retired = venues;
+        readers.forEach(FeedReader::closeIfRetired);
+    }
+
+    boolean isRetired(String venue) {
+        return retired.contains(venue);
     }
 
     void leading(FeedQueue queue, boolean now) {

@@ -284,6 +284,9 @@ public interface Front {
     /** Fails with {@code CONFLICT} while the contract has an open order, a live child, or a position with no result. */
     CompletableFuture<?> checkRetirement(String contract);
 
+    /** Fails with {@code CONFLICT} unless the venue's kill switch is on, and no shard has an unsettled child or an unpaid position there. */
+    CompletableFuture<?> checkVenueRetirement(String venue);
+
     /** Fails with {@code CONFLICT} unless the trader has that much carried size, with all adjustments up to that version of the desk. */
     CompletableFuture<?> checkCarried(DeskVersion basis, Adjustment adjustment);
 

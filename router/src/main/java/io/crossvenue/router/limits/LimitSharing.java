@@ -58,6 +58,11 @@ public final class LimitSharing {
         gateways.add(gateway);
     }
 
+    public void remove(Gateway gateway) {
+        sessions.remove(gateway.terms().name());
+        gateways.remove(gateway);
+    }
+
     /** Call it whenever a venue or a shard may have been added. */
     public void start() {
         if (!started && !gateways.isEmpty() && shards.getAsInt() > 1) {

@@ -24,6 +24,9 @@ final class KnownVenues {
     private static final Logger LOG = LoggerFactory.getLogger(KnownVenues.class);
     private static final String FILE = "known-venues";
 
+    /** In place of a logon name. */
+    private static final String RETIRED = "";
+
     private final Host host;
     private final Path dataDir;
     private final Path folder;
@@ -49,6 +52,10 @@ final class KnownVenues {
         return logonNames.keySet().stream();
     }
 
+    boolean isRetired(String venue) {
+        return RETIRED.equals(logonNames.get(venue));
+    }
+
     VenueTerms asStored(VenueTerms configured) {
         return configured.loggingOnAs(logonNames.getOrDefault(configured.name(), configured.logonName()));
     }
@@ -56,7 +63,8 @@ final class KnownVenues {
     void heard(Desk desk) {
         boolean news = false;
         for (VenueTerms venue : desk.venues()) {
-            news |= !venue.logonName().equals(logonNames.put(venue.name(), venue.logonName()));
+            String logonName = venue.retired() ? RETIRED : venue.logonName();
+            news |= !logonName.equals(logonNames.put(venue.name(), logonName));
         }
         if (news) {
             byte[] text = logonNames.entrySet().stream()

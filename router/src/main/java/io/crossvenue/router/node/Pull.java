@@ -49,7 +49,9 @@ final class Pull {
         if (report().done()) {
             sessions = IntStream.range(0, context.shardsPlaced())
                     .boxed()
-                    .flatMap(shard -> context.settings().venues().stream().map(venue -> logOn(cluster, shard, venue)))
+                    .flatMap(shard -> context.settings().venues().stream()
+                            .filter(venue -> !known.isRetired(venue.terms().name()))
+                            .map(venue -> logOn(cluster, shard, venue)))
                     .toList();
         }
         return report();
@@ -72,8 +74,9 @@ final class Pull {
                     shard, "any other", true, 0, 0, "this router has yet to hear which venues the desk has"));
         }
         return known.names()
-                .filter(name -> context.settings().venues().stream()
-                        .noneMatch(venue -> venue.terms().name().equals(name)))
+                .filter(name -> !known.isRetired(name)
+                        && context.settings().venues().stream()
+                                .noneMatch(venue -> venue.terms().name().equals(name)))
                 .map(venue -> new PullReport.Session(shard, venue, true, 0, 0, "this router's configuration lacks it"));
     }
 

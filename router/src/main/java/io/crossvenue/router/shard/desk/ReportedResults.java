@@ -67,7 +67,7 @@ public final class ReportedResults {
         });
         compared = desk;
         List<Payout> unsaved = new ArrayList<>();
-        for (VenueTerms venue : desk.venues()) {
+        for (VenueTerms venue : desk.venuesInUse()) {
             Iterator<Book> books = market.feed(venue.name()).unsavedResults();
             while (books.hasNext() && unsaved.size() < DeskChanges.SLICE_ROWS) {
                 Book book = books.next();

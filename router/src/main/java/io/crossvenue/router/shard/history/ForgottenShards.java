@@ -48,7 +48,7 @@ final class ForgottenShards {
         HistoryState.Restart restart = ahead().history().restart();
         if (ahead().ids().shard() != 0
                 || !restart.unchecked().contains(name)
-                || restart.lastEntryMicros() == 0
+                || HistoryCheck.wasNew(ahead().history(), name)
                 || restart.serial() == searchedSerial) {
             done.run();
             return;

@@ -103,7 +103,7 @@ public final class OutageWatch {
         if (outages().held() || shortestMicros > OutageState.LONG_MICROS) {
             hold(awayFor(awayMicros), null);
         } else {
-            List<Checkpoint> lists = term.leader.ahead().desk().venues().stream()
+            List<Checkpoint> lists = term.leader.ahead().desk().venuesInUse().stream()
                     .map(venue -> term.leader.ahead().history().checkpoint(venue.name()))
                     .filter(Objects::nonNull)
                     .toList();

@@ -165,7 +165,10 @@ public record RouterContext(
         for (RouterSettings.VenueEndpoint venue : settings.venues()) {
             String name = venue.terms().name();
             Address orders = venue.address().orders();
-            if (orders != null && desk.venue(name) != null && !venuesCut.get()) {
+            if (orders != null
+                    && desk.venue(name) != null
+                    && !desk.retiredVenues().contains(name)
+                    && !venuesCut.get()) {
                 Objects.requireNonNull(venueNetworks.get(name)).dialEarly(loop, orders);
             }
         }
