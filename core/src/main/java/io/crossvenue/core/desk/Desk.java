@@ -336,6 +336,7 @@ public final class Desk {
         compare(other.ends.resolutions, ends.resolutions, changed);
         compare(other.ends.retired, ends.retired, changed);
         compare(other.adjustments.byId, adjustments.byId, changed);
+        compare(other.roster.byName.byName, roster.byName.byName, changed);
     }
 
     private static <V> void compare(

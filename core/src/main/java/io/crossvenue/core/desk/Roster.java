@@ -3,32 +3,36 @@ package io.crossvenue.core.desk;
 import io.crossvenue.core.Refusal;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The desk's traders, the keys that they hold, and the keys that have been revoked. Keys are known by their hashes. Immutable. */
 final class Roster {
-    static final Roster EMPTY = new Roster(Map.of(), Map.of(), Set.of());
+    static final Roster EMPTY = new Roster(new OrderedRows<>(), new SortedRows<>(), new OrderedRows<>(), 0);
 
     /** Stands among the revoked keys for those that an earlier release forgot, and so is copied and merged with them. */
     private static final String REVOCATION_FORGOTTEN = "??";
 
-    private final Map<String, Trader> byName;
-    private final Map<String, Trader> byKeyHash;
-    private final Set<String> revokedKeys;
+    final OrderedRows<Trader> byName;
 
-    private Roster(Map<String, Trader> byName, Map<String, Trader> byKeyHash, Set<String> revokedKeys) {
+    private final SortedRows<Trader> byKeyHash;
+    private final OrderedRows<String> revokedKeys;
+    private final int operatorsWithKeys;
+
+    private Roster(
+            OrderedRows<Trader> byName,
+            SortedRows<Trader> byKeyHash,
+            OrderedRows<String> revokedKeys,
+            int operatorsWithKeys) {
         this.byName = byName;
         this.byKeyHash = byKeyHash;
         this.revokedKeys = revokedKeys;
+        this.operatorsWithKeys = operatorsWithKeys;
     }
 
     Collection<Trader> all() {
@@ -46,21 +50,20 @@ final class Roster {
     }
 
     boolean hasOperator() {
-        return all().stream()
-                .anyMatch(trader -> trader.operator() && !trader.keyHashes().isEmpty());
+        return operatorsWithKeys > 0;
     }
 
     /** As they are stored, so with any that are valid again. */
     List<String> everRevoked() {
-        return List.copyOf(revokedKeys);
+        return List.copyOf(revokedKeys.values());
     }
 
     boolean revoked(String keyHash) {
-        return revokedKeys.contains(keyHash) && !byKeyHash.containsKey(keyHash);
+        return revokedKeys.get(keyHash) != null && holderOf(keyHash) == null;
     }
 
     boolean mayHaveRevoked(String keyHash) {
-        return revokedKeys.contains(REVOCATION_FORGOTTEN) && !byKeyHash.containsKey(keyHash);
+        return revokedKeys.get(REVOCATION_FORGOTTEN) != null && holderOf(keyHash) == null;
     }
 
     /** Changes that are not about traders or keys leave it as it is. */
@@ -135,27 +138,36 @@ final class Roster {
 
     /** The keys that these traders no longer hold are revoked. */
     private Roster with(List<Trader> changed) {
-        Map<String, Trader> traders = Desk.with(byName, changed, Trader::name);
-        Map<String, Trader> holders = new HashMap<>();
-        for (Trader trader : traders.values()) {
+        Collection<Trader> latest = Desk.with(Map.of(), changed, Trader::name).values();
+        List<Trader> replaced = latest.stream()
+                .map(trader -> named(trader.name()))
+                .filter(Objects::nonNull)
+                .toList();
+        Map<String, @Nullable Trader> holders = new HashMap<>();
+        replaced.forEach(old -> old.keyHashes().forEach(hash -> holders.put(hash, null)));
+        for (Trader trader : latest) {
             for (String hash : trader.keyHashes()) {
-                Refusal.require(holders.put(hash, trader) == null, "a key of " + trader.name() + " is already in use");
+                Trader holder = holders.containsKey(hash) ? holders.get(hash) : holderOf(hash);
+                Refusal.require(holder == null, "a key of " + trader.name() + " is already in use");
+                holders.put(hash, trader);
             }
         }
-        return new Roster(traders, holders, revokedKeys)
+        int operators = operatorsWithKeys - operatorsWithKeysIn(replaced) + operatorsWithKeysIn(latest);
+        return new Roster(byName.with(changed, Trader::name), byKeyHash.with(holders), revokedKeys, operators)
                 .revoking(changed.stream()
-                        .flatMap(trader -> byName.getOrDefault(trader.name(), trader).keyHashes().stream()));
+                        .flatMap(trader ->
+                                Objects.requireNonNullElse(named(trader.name()), trader).keyHashes().stream()));
+    }
+
+    private static int operatorsWithKeysIn(Collection<Trader> traders) {
+        return (int) traders.stream()
+                .filter(trader -> trader.operator() && !trader.keyHashes().isEmpty())
+                .count();
     }
 
     /** Revokes those that nobody holds. */
     private Roster revoking(Stream<String> keyHashes) {
-        List<String> added =
-                keyHashes.filter(hash -> !byKeyHash.containsKey(hash)).toList();
-        if (added.isEmpty()) {
-            return this;
-        }
-        Set<String> all = new LinkedHashSet<>(revokedKeys);
-        all.addAll(added);
-        return new Roster(byName, byKeyHash, Collections.unmodifiableSet(all));
+        List<String> added = keyHashes.filter(hash -> holderOf(hash) == null).toList();
+        return new Roster(byName, byKeyHash, revokedKeys.with(added, hash -> hash), operatorsWithKeys);
     }
 }

@@ -53,7 +53,7 @@ class ContractEndsTest {
         List<Object> rows = new ArrayList<>();
         gone.compareRows(Desk.EMPTY, (old, now) -> rows.add(now));
 
-        assertThat(rows).isEmpty();
+        assertThat(rows).containsExactlyInAnyOrderElementsOf(FIRST.traders());
         assertThat(gone.adjustments().netYes("ann", "C0")).isZero();
     }
 

@@ -4,10 +4,10 @@ import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 
 /** Measures work by what it allocates, which a busy machine does not change. */
-final class Work {
+public final class Work {
     private Work() {}
 
-    static long bytes(Runnable work) {
+    public static long bytes(Runnable work) {
         ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
         long before = threads.getCurrentThreadAllocatedBytes();
         work.run();

@@ -36,7 +36,7 @@ final class StateHash {
             newDesk.compareRows(
                     desk, (old, now) -> rowsHash += (now == null ? 0 : of(now)) - (old == null ? 0 : of(old)));
             desk = newDesk;
-            deskHash = of(List.of(desk.version(), desk.kills(), desk.limits(), desk.venues(), desk.traders()));
+            deskHash = of(List.of(desk.version(), desk.kills(), desk.limits(), desk.venues()));
         }
         long[] ended = {0};
         newOrders.forEachEnded((bytes, start, length) -> ended[0] += ofBytes(bytes, start, length));
