@@ -74,3 +74,16 @@ The next run, with another seed, refused none, and had a p99 to done of 1.2 s. T
 - **A move took two trips through the full thread's queue of tasks,** and nothing was written meanwhile. Behind a queue of 40 ms, flushed bytes waited 95 ms. The socket now stays in use until the task that hands it over.
 - **Moving a socket with unwritten bytes broke its TLS engine** in a test on real sockets, probably because Netty's old loop goes on writing. Only an idle socket moves, and thousands of moves have passed since.
 - **The rehearsal failed,** since all of its loops are one, and a loop with a second thread gave no connection away.
+
+## Deleted in 0.7.0
+It was meant for a rush, but on 12 crowded cores it also ran at `desk-peak`. One sampled profile of 16 s there had 29,922 samples in the three routers.
+
+| | Samples |
+|---|--:|
+| The leader's thread | 7,775 |
+| Of those, waking the second thread to write | 168 |
+| The second thread | 1,527 |
+| Of those, the writes that it took over | 298 |
+
+So it took 5% of the routers' CPU, and over half of what it saved the leader in writes went on waking it. With the earlier runs above, which never showed a shorter p99, that did not pay for 500 lines and a second way for every socket to work.
+What is given up is the 2 to 16% that one shard gained past its limit. That was not measured again. A contract that fills a thread can now have [a shard of its own](../docs/growth.md#adding-a-shard).

@@ -2,7 +2,6 @@ package io.crossvenue.platform;
 
 import java.nio.ByteBuffer;
 import java.util.OptionalLong;
-import java.util.function.Supplier;
 
 /** One open byte stream, used only on its loop. */
 public interface Connection {
@@ -30,20 +29,9 @@ public interface Connection {
 
     /**
      * Gives the connection to another loop and handler, which hears {@code opened} and then every byte that the old
-     * handler had not been given. The old handler hears nothing more. The socket must be able to take all that was sent.
+     * handler had not been given. The old handler hears nothing more.
      */
     void moveTo(Loop loop, Handler handler);
-
-    /**
-     * The same for a connection that must go on working while this loop gets round to the move. It asks for the new handler
-     * at its last moment here. It stays if it has closed by then, or has bytes that the socket will not take.
-     */
-    default void moveIfIdle(Loop loop, Supplier<Handler> leaving) {
-        flush();
-        if (backlogBytes() == 0) {
-            moveTo(loop, leaving.get());
-        }
-    }
 
     /** Writes what the socket takes at once, and closes. Nothing more is received; {@code closed} follows later. */
     void close();

@@ -1,7 +1,5 @@
 package io.crossvenue.router;
 
-import io.crossvenue.platform.sockets.SocketThreads;
-
 /**
  * How a router trades a little time for much less work as its load grows. A busy router works in cycles, with one log
  * entry for each shard in each. The cycle is 0 up to {@code quietPerSec} new orders a second, over all the shards that the
@@ -11,17 +9,9 @@ import io.crossvenue.platform.sockets.SocketThreads;
  * @param turnsInCycle how often in a cycle the fronts, the feeds and a leader that awaits no commit read their input
  * @param endHoldMaxNs how long an order's end waits to share an entry with a new child. That is worth it only if
  *     one comes soon, so there is no hold below a sixth of {@code quietPerSec}, and it grows with the rate to this at that.
- * @param sockets when a shard's sockets move to a second thread
  */
-public record Batching(
-        int quietPerSec,
-        int busyPerSec,
-        long cycleMaxNs,
-        int turnsInCycle,
-        long endHoldMaxNs,
-        SocketThreads.Rule sockets) {
-    public static final Batching DEFAULT =
-            new Batching(1_200, 4_000, 3_000_000, 3, 3_000_000, SocketThreads.Rule.DEFAULT);
+public record Batching(int quietPerSec, int busyPerSec, long cycleMaxNs, int turnsInCycle, long endHoldMaxNs) {
+    public static final Batching DEFAULT = new Batching(1_200, 4_000, 3_000_000, 3, 3_000_000);
 
     public Batching {
         if (quietPerSec >= busyPerSec || cycleMaxNs < 0 || turnsInCycle < 1 || endHoldMaxNs < 0) {

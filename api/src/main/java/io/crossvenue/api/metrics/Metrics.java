@@ -6,7 +6,6 @@ import io.crossvenue.core.lead.ShardHealth;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.platform.Host;
-import io.crossvenue.platform.sockets.SocketEvent;
 import io.crossvenue.replication.ReplicationEvent;
 import io.crossvenue.router.RouterEvent;
 import io.crossvenue.router.archive.ArchiveEvent;
@@ -44,11 +43,7 @@ public final class Metrics implements AutoCloseable {
             .toArray(Duration[]::new);
 
     private static final List<String> KNOWN_EVENTS = Stream.<Enum<?>[]>of(
-                    RouterEvent.values(),
-                    RoutingEvent.values(),
-                    ReplicationEvent.values(),
-                    ArchiveEvent.values(),
-                    SocketEvent.values())
+                    RouterEvent.values(), RoutingEvent.values(), ReplicationEvent.values(), ArchiveEvent.values())
             .flatMap(Stream::of)
             .map(Host::nameOf)
             .toList();

@@ -23,7 +23,6 @@ final class ThreadRows {
         Predicate<ThreadSecond> hot = named(SHARD + hotShard);
         Predicate<ThreadSecond> leadsHot = second -> leaders.leads(second.router(), hotShard, second.middle());
         jobs.put("hot leader", hot.and(leadsHot));
-        jobs.put("its sockets", named("sockets-" + SHARD + hotShard).and(leadsHot));
         jobs.put("its followers", hot.and(leadsHot.negate()));
         jobs.put(
                 "other leaders",

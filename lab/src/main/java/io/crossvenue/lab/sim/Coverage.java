@@ -2,7 +2,6 @@ package io.crossvenue.lab.sim;
 
 import io.crossvenue.core.RoutingEvent;
 import io.crossvenue.platform.Host;
-import io.crossvenue.platform.sockets.SocketEvent;
 import io.crossvenue.replication.ReplicationEvent;
 import io.crossvenue.router.RouterEvent;
 import io.crossvenue.router.archive.ArchiveEvent;
@@ -28,7 +27,6 @@ public final class Coverage {
             RouterEvent.class,
             ArchiveEvent.class,
             ReplicationEvent.class,
-            SocketEvent.class,
             VenueBranch.class,
             Fault.class,
             Trouble.class,

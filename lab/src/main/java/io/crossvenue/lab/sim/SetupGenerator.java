@@ -5,7 +5,6 @@ import io.crossvenue.lab.policy.Policy;
 import io.crossvenue.lab.scenario.Scenario;
 import io.crossvenue.lab.scenario.ScenarioEvent;
 import io.crossvenue.lab.scenario.ScenarioFile;
-import io.crossvenue.platform.sockets.SocketThreads;
 import io.crossvenue.replication.Options;
 import io.crossvenue.router.AnswerOptions;
 import io.crossvenue.router.ArchiveOptions;
@@ -115,8 +114,7 @@ public final class SetupGenerator {
                 quietPerSec + pick(1, 30, 100),
                 1_000L * pick(0, 500, 2_000, 5_000),
                 pick(3, 5, 20),
-                1_000L * pacing.nextInt(3_000),
-                drawSockets(pacing));
+                1_000L * pacing.nextInt(3_000));
         int unindexedMax = pick(1, 7, 60, archive.unindexedMax());
         boolean closelyPaced = random.nextDouble() < 0.3 && policy.equals(Policy.STANDARD);
         base.venueNames().forEach(name -> perhaps(0.6, "venues." + name + ".expiry", pick("exact", "seconds")));
@@ -208,14 +206,5 @@ public final class SetupGenerator {
     @SafeVarargs
     private <T> T pick(T... choices) {
         return choices[random.nextInt(choices.length)];
-    }
-
-    /** Computing takes no time here, so a shard is never full. Its sockets stay, or leave for good, or keep going to and fro. */
-    private static SocketThreads.Rule drawSockets(RandomGenerator pacing) {
-        return switch (pacing.nextInt(4)) {
-            case 0 -> new SocketThreads.Rule(0, 0, 50_000_000);
-            case 1 -> new SocketThreads.Rule(0, 1, 1_000_000L * pacing.nextInt(5, 100));
-            default -> SocketThreads.Rule.DEFAULT;
-        };
     }
 }

@@ -16,7 +16,6 @@ import java.util.Deque;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** An open channel. All that one turn of the loop sends is gathered into one write. */
@@ -34,7 +33,6 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     private @Nullable ByteBuf gathered;
     private @Nullable String closeReason;
     private boolean readingPaused;
-    private boolean leavingSoon;
     private boolean moving;
     private boolean closedHere;
     private boolean inactive;
@@ -64,9 +62,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     @Override
     public void flush() {
         ByteBuf bytes = gathered;
-        // Without epoll, Netty cannot write to a channel that has left its loop. The bytes leave once it has joined
-        // one.
-        if (bytes != null && (!leavingSoon || channel.isRegistered())) {
+        if (bytes != null) {
             gathered = null;
             int size = bytes.readableBytes();
             unwrittenBytes.addAndGet(size);
@@ -91,43 +87,11 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     @Override
     public void moveTo(Loop target, Handler next) {
         flush();
-        stopDelivering();
+        moving = true;
+        channel.config().setAutoRead(false);
         NettyLoop origin = loop;
         // The extra hop lets the events that leaving its loop queues for a channel run there first.
         channel.deregister().addListener(left -> origin.execute(() -> join((NettyLoop) target, next)));
-    }
-
-    @Override
-    public void moveIfIdle(Loop target, Supplier<Handler> leaving) {
-        if (leavingSoon) {
-            return;
-        }
-        leavingSoon = true;
-        // Netty queues a task for this, so the one below runs straight after it, however long the queue is.
-        channel.deregister();
-        loop.execute(() -> {
-            leavingSoon = false;
-            if (closedHere || !channel.isActive()) {
-                flush(); // Only to free the buffer.
-
-                inactive = true;
-                deliver();
-            } else if (unwrittenBytes.get() > 0) {
-                // This thread may have queued a task to write the rest, which must not run beside another thread's
-                // writes.
-                loop.eventLoop().register(channel);
-                flush();
-                channel.flush();
-            } else {
-                stopDelivering();
-                join((NettyLoop) target, leaving.get());
-            }
-        });
-    }
-
-    private void stopDelivering() {
-        moving = true;
-        channel.config().setAutoRead(false);
     }
 
     /** Registering is a task of the destination's too, and runs first. */

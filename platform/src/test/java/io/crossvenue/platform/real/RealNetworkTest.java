@@ -7,7 +7,6 @@ import io.crossvenue.platform.Address;
 import io.crossvenue.platform.Connection;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.platform.Network;
-import io.crossvenue.platform.sockets.SocketThreads;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
@@ -22,7 +21,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
@@ -52,8 +50,13 @@ class RealNetworkTest {
         host.close();
     }
 
-    @Test
-    void aMovedConnectionLosesNoByteInEitherDirection() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aMovedConnectionLosesNoByteInEitherDirection(boolean epoll) throws Exception {
+        if (!epoll) {
+            host.avoidEpoll();
+        }
+        Loop origin = host.newLoop("origin");
         Loop other = host.newLoop("other");
         RecordingHandler second = new RecordingHandler() {
             @Override
@@ -71,7 +74,7 @@ class RealNetworkTest {
             }
         };
         RecordingHandler sender = new RecordingHandler();
-        network.connect(client, network.listen(server, ANY_PORT, () -> first).address(), sender);
+        network.connect(client, network.listen(origin, ANY_PORT, () -> first).address(), sender);
         Connection connection = sender.opened.get();
 
         client.execute(() -> connection.send(ByteBuffer.wrap(payload)));
@@ -226,55 +229,5 @@ class RealNetworkTest {
 
         assertThat(dialler.closed.get()).containsIgnoringCase("refused");
         assertThat(dialler.opened).isNotDone();
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void noByteIsLostWhileSocketsKeepChangingThreads(boolean epoll) throws Exception {
-        if (!epoll) {
-            host.avoidEpoll();
-        }
-
-        RoamingEcho.check(host, null);
-    }
-
-    @Test
-    void whatAFullLoopFlushesDoesNotWaitForItsSocketToMove() throws Exception {
-        SocketThreads threads = new SocketThreads(host, new SocketThreads.Rule(0, 0, 1_000));
-        try (ServerSocket port = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            SendsInEachTask sender = new SendsInEachTask(threads.newLoop("full"), new Semaphore(0));
-            threads.network(null)
-                    .connect(
-                            sender.loop,
-                            new Address(port.getInetAddress().getHostAddress(), port.getLocalPort()),
-                            sender);
-
-            try (Socket far = port.accept()) {
-                far.setSoTimeout(20_000);
-                for (int heard = 0; heard < 1_000; heard++) {
-                    assertThat(far.getInputStream().read()).isZero();
-                    sender.heard.release();
-                }
-            } finally {
-                sender.heard.release(Integer.MAX_VALUE / 2);
-            }
-        }
-    }
-
-    /** Its loop runs no other task until the byte that it has flushed is heard. */
-    private record SendsInEachTask(Loop loop, Semaphore heard) implements Connection.Handler {
-        @Override
-        public void opened(Connection connection) {
-            connection.send(ByteBuffer.allocate(1));
-            connection.flush();
-            heard.acquireUninterruptibly();
-            loop.execute(() -> opened(connection));
-        }
-
-        @Override
-        public void received(ByteBuffer bytes) {}
-
-        @Override
-        public void closed(String why) {}
     }
 }

@@ -49,7 +49,7 @@ final class HeldShard {
         this.number = number;
         this.stores = stores;
         self = context.settings().membership().self();
-        loop = context.sockets().newLoop("shard-" + number);
+        loop = context.host().newLoop("shard-" + number);
     }
 
     /** Call it on the loop, once the cluster's identity is known. */

@@ -88,8 +88,7 @@ public final class EarlyDialNetwork implements Network {
         @Override
         public void opened(Connection opened) {
             socket = opened;
-            opened.resetOnClose(); // Now, so that a full shard does not move it to its second thread.
-
+            opened.resetOnClose();
             if (owner != null) {
                 owner.opened(opened);
             } else if (givenUp) {

@@ -12,7 +12,6 @@ import io.crossvenue.platform.Host;
 import io.crossvenue.platform.LinkQuality;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.platform.Network;
-import io.crossvenue.platform.sockets.SocketThreads;
 import io.crossvenue.router.RouterSettings;
 import io.crossvenue.router.call.Caller;
 import io.crossvenue.router.call.LastWord;
@@ -49,7 +48,6 @@ import org.jspecify.annotations.Nullable;
  */
 public record RouterContext(
         Host host,
-        SocketThreads sockets,
         RouterSettings settings,
         Tactics tactics,
         ClusterClock clock,
@@ -66,7 +64,6 @@ public record RouterContext(
         Map<String, EarlyDialNetwork> venueNetworks) {
     public RouterContext(
             Host host,
-            SocketThreads sockets,
             RouterSettings settings,
             Tactics tactics,
             ClusterClock clock,
@@ -79,7 +76,6 @@ public record RouterContext(
             Supplier<LinkQuality> toVenues) {
         this(
                 host,
-                sockets,
                 settings,
                 tactics,
                 clock,
@@ -95,8 +91,8 @@ public record RouterContext(
                 settings.venues().stream()
                         .collect(Collectors.toMap(
                                 venue -> venue.terms().name(),
-                                venue -> new EarlyDialNetwork(new SlowNetwork(
-                                        sockets.network(venue.tls()), host, address -> toVenues.get())))));
+                                venue -> new EarlyDialNetwork(
+                                        new SlowNetwork(host.network(venue.tls()), host, address -> toVenues.get())))));
     }
 
     /** With those that are being added. */
