@@ -3,6 +3,7 @@ package io.crossvenue.core.lead;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Desk;
+import io.crossvenue.core.lead.jobs.EvenPass;
 import io.crossvenue.core.lead.jobs.Proposals;
 import io.crossvenue.core.lead.liquidity.CrossedListings;
 import io.crossvenue.core.lead.liquidity.Liquidity;
@@ -105,7 +106,8 @@ final class ContractWatch {
     }
 
     private void pass(boolean compares) {
-        time.inSlices(new Pass(compares)::step);
+        int steps = compares ? proposals.ledger().desk().contracts().size() / CONTRACTS_PER_STEP : 0;
+        EvenPass.run(time, steps, new Pass(compares)::step, PASS_EVERY_NS, () -> pass(true));
     }
 
     private void awaitClosing(String name) {
@@ -228,7 +230,6 @@ final class ContractWatch {
             }
             alerts.forEach(text -> proposals.propose(new ShardCommand.Alert("router", text)));
             episodes = goingOn;
-            time.after(PASS_EVERY_NS, () -> pass(true));
         }
     }
 }
