@@ -53,7 +53,7 @@ public final class CustomerPage {
                 .toList();
     }
 
-    /** @param marks of its contracts */
+    /** Takes the marks of its contracts. */
     public List<CustomerPosition> rows(Desk desk, Map<String, Long> marks) {
         return found.stream()
                 .map(key -> new CustomerPosition(

@@ -30,7 +30,7 @@ public record ShardOpening(RouterContext context, LeaderTerm term, Ledger commit
         int shard = committed.ids().shard();
         ShardPlacement.Added added = context.growth().placement().shard(shard).added();
         boolean due = openShards() == shard && added != null && added.founded() && isReady();
-        if (due) {
+        if (due && added != null) {
             DeskChange open = new DeskChange.OpenShard(new AddedShard(shard, added.reserved()));
             copyLeases(() -> {
                 context.reviser().accept(Revision.UPKEEP, open);
