@@ -54,3 +54,26 @@ The first `slice-early` failed 2 of 100 seeds, wrongly. A paused leader's child 
 With 45% of `gtd` orders having each term, the next 120 seeds passed, with 34,167 orders.
 
 ## Measurements
+The real processes shared 12 cores with other builds, at a load of 30 to 45. Nothing here is a timing on a quiet machine.
+
+**10,000 stops that trigger together,** in one contract, on three routers and a still market. Times are ms from the call that moved the venue's book. All went oldest first, and the venue's record has each order's size once.
+
+| Run | First trigger | Last trigger | Last order filled |
+|---|--:|--:|--:|
+| The first | 12 | 345 | 3,484 |
+| The second | 12 | 196 | 3,163 |
+| The third | 17 | 203 | 3,348 |
+| Beside 100,000 other stops | 11 | 222 | 3,293 |
+| The same, with the leader killed after 60 ms | 19 | 727 | 3,846 |
+
+**100,000 waiting stops** beside `desk-peak`, with no burst, as `scenarios/waiting-stops.yaml` places them. Each is one run, with a clean audit.
+
+| | Plain | With the stops |
+|---|--:|--:|
+| Simulated, 667 orders a second: p50 / p99 ms to done | 15.3 / 74.3 | 15.5 / 72.9 |
+| Real, 200 orders a second: the same | 40 / 169 | 33 / 174 |
+| The same runs: % of the leader's time that it computed | 48 | 49 |
+
+Two more real runs with the stops collapsed, and each had been disturbed. One at 667 orders a second ran beside a compile and two simulations: its leader waited for a core 73% of the time, and its p99 was 55 s. The plain run before it, without those, had 920 ms.
+The other, at 200, stalled for just the 15 s in which Flight Recorder ran in all three routers, and had a p99 of 16 s. The package `release` had 10 of the leader's 241 samples there.
+So the p99 at the full rate, on real processes and quiet cores, has yet to be measured.

@@ -81,9 +81,17 @@ final class RandomHistory {
                                 new AddedShard(2 + desk.addedShards().size(), false))
                         : new DeskChange.AddKey(trader, "key-" + atMicros);
             case 6 -> new DeskChange.RevokeKey(trader, "");
-            case 7 ->
-                new DeskChange.SetLimits(
-                        random.nextBoolean() ? "" : trader, new Limits(1 + random.nextInt(99), 0, 0, 0, 0, 0));
+            case 7 -> {
+                boolean ofDesk = random.nextBoolean();
+                long figure = 1 + random.nextInt(99);
+                Trader known = desk.trader(trader);
+                yield desk.revision() % 3 == 0 && known != null
+                        ? new DeskChange.CountLosses(List.of(new LossCount.Step(
+                                trader,
+                                known.loss(),
+                                new LossCount(atMicros, List.of(figure), ofDesk ? atMicros : 0, figure))))
+                        : new DeskChange.SetLimits(ofDesk ? "" : trader, new Limits(figure, 0, 0, 0, 0, 0));
+            }
             case 8 -> new DeskChange.SetKill(any(desk.kills()), false);
             default ->
                 new DeskChange.SetKill(
