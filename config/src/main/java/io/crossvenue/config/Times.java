@@ -1,5 +1,6 @@
 package io.crossvenue.config;
 
+import java.time.ZoneOffset;
 import io.crossvenue.core.Refusal;
 import java.time.DateTimeException;
 import java.time.OffsetDateTime;
@@ -9,6 +10,9 @@ import java.util.regex.Pattern;
 public final class Times {
     private static final Pattern SPACE_FOR_T = Pattern.compile("(?<=^.{10}) ");
     private static final Pattern OFFSET_WITHOUT_COLON = Pattern.compile("(?<=[+-]\\d\\d)(?=\\d\\d$)");
+
+    private static final String USUAL = "0000-00-00T00:00:00.000000000";
+    private static final int POINT = USUAL.indexOf('.');
 
     private Times() {}
 
@@ -20,7 +24,7 @@ public final class Times {
     public static long micros(String field, String time, String quoted) {
         OffsetDateTime parsed;
         try {
-            parsed = OffsetDateTime.parse(standard(time));
+            parsed = isUsual(time) ? usual(time) : OffsetDateTime.parse(standard(time));
         } catch (DateTimeException e) {
             throw new Refusal(
                     Refusal.Kind.INVALID,
@@ -29,6 +33,30 @@ public final class Times {
         Refusal.require(parsed.toEpochSecond() > 0, field + " is too far in the past");
         Refusal.require(parsed.getYear() < 9999, field + " is too far in the future");
         return parsed.toEpochSecond() * 1_000_000 + parsed.getNano() / 1_000;
+    }
+
+    /** Programs date each order so, in UTC, and the general parser would take as long as the rest of the order's. */
+    private static boolean isUsual(String time) {
+        int end = time.length() - 1;
+        boolean fits = (end == POINT || (end > POINT + 1 && end <= USUAL.length())) && time.charAt(end) == 'Z';
+        for (int at = 0; fits && at < end; at++) {
+            char next = time.charAt(at);
+            fits = (next >= '0' && next <= '9' ? '0' : next) == USUAL.charAt(at);
+        }
+        return fits;
+    }
+
+    private static OffsetDateTime usual(String time) {
+        int nanos = 0;
+        for (int at = POINT + 1; at < USUAL.length(); at++) {
+            nanos = 10 * nanos + (at < time.length() - 1 ? time.charAt(at) - '0' : 0);
+        }
+        return OffsetDateTime.of(
+                100 * pair(time, 0) + pair(time, 2), pair(time, 5), pair(time, 8), pair(time, 11), pair(time, 14), pair(time, 17), nanos, ZoneOffset.UTC);
+    }
+
+    private static int pair(String time, int at) {
+        return 10 * (time.charAt(at) - '0') + time.charAt(at + 1) - '0';
     }
 
     /** Databases and scripts write a space for the T, and an offset without its colon. Programs seldom do either. */
