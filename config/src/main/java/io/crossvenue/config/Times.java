@@ -1,9 +1,9 @@
 package io.crossvenue.config;
 
-import java.time.ZoneOffset;
 import io.crossvenue.core.Refusal;
 import java.time.DateTimeException;
 import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
 import java.util.regex.Pattern;
 
 /** Reads a time as users write it, in a request or in a sheet. */
@@ -52,7 +52,14 @@ public final class Times {
             nanos = 10 * nanos + (at < time.length() - 1 ? time.charAt(at) - '0' : 0);
         }
         return OffsetDateTime.of(
-                100 * pair(time, 0) + pair(time, 2), pair(time, 5), pair(time, 8), pair(time, 11), pair(time, 14), pair(time, 17), nanos, ZoneOffset.UTC);
+                100 * pair(time, 0) + pair(time, 2),
+                pair(time, 5),
+                pair(time, 8),
+                pair(time, 11),
+                pair(time, 14),
+                pair(time, 17),
+                nanos,
+                ZoneOffset.UTC);
     }
 
     private static int pair(String time, int at) {

@@ -12,7 +12,8 @@ class TimesTest {
     void aTimeInUtcIsReadOrRefusedAsTheSameTimeWithAnOffsetIs() {
         Random random = new Random(1);
         for (int round = 0; round < 50_000; round++) {
-            StringBuilder time = new StringBuilder("2028-02-29T23:59:50.0123456789".substring(0, 18 + random.nextInt(13)));
+            StringBuilder time =
+                    new StringBuilder("2028-02-29T23:59:50.0123456789".substring(0, 18 + random.nextInt(13)));
             for (int edits = random.nextInt(3); edits > 0; edits--) {
                 time.setCharAt(random.nextInt(time.length()), "01234567890123456789-:.".charAt(random.nextInt(23)));
             }

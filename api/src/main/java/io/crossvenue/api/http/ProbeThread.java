@@ -20,6 +20,9 @@ final class ProbeThread {
     /** A thread that has run no task for this long is stuck, and not just busy. */
     private static final long STUCK_NS = TimeUnit.SECONDS.toNanos(10);
 
+    /** A check wakes every thread of the API and of the shards, so the probes of this long share one that says "ready". */
+    private static final long READY_SHARED_NS = TimeUnit.MILLISECONDS.toNanos(50);
+
     final Loop loop;
     final EventLoop eventLoop;
     final ReadClock readClock;
@@ -30,6 +33,7 @@ final class ProbeThread {
     private final RequestTimes times;
     private CompletableFuture<HttpAnswer> newestCheck = HttpAnswer.empty(503).now();
     private CompletableFuture<?> rollCall = CompletableFuture.completedFuture(true);
+    private long checkBeganNs;
     private long rollCallBeganNs;
 
     ProbeThread(HttpApi.Parts parts, List<ApiThread> apiThreads) {
@@ -47,7 +51,10 @@ final class ProbeThread {
     /** Call it on the loop. If the check is slow, a router that was lately ready says so without waiting for it. */
     CompletableFuture<HttpAnswer> answer() {
         long beganNs = loop.nowNs();
-        if (newestCheck.isDone()) {
+        if (newestCheck.isDone()
+                && (beganNs - checkBeganNs >= READY_SHARED_NS
+                        || newestCheck.join().status() != 200)) {
+            checkBeganNs = beganNs;
             newestCheck = check();
         }
         CompletableFuture<HttpAnswer> answer = newestCheck.copy();
