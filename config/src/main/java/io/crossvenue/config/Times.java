@@ -35,8 +35,8 @@ public final class Times {
         return parsed.toEpochSecond() * 1_000_000 + parsed.getNano() / 1_000;
     }
 
-    /** Programs date each order so, in UTC, and the general parser would take as long as the rest of the order's. */
-    private static boolean isUsual(String time) {
+    /** Whether it has the form in which programs write a time in UTC. They date each order, and the general parser is slow. */
+    public static boolean isUsual(String time) {
         int end = time.length() - 1;
         boolean fits = (end == POINT || (end > POINT + 1 && end <= USUAL.length())) && time.charAt(end) == 'Z';
         for (int at = 0; fits && at < end; at++) {

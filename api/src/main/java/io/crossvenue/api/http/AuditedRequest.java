@@ -5,7 +5,9 @@ import io.crossvenue.api.audit.Scrubber;
 import io.crossvenue.api.json.JsonGist;
 import io.crossvenue.api.json.JsonOut;
 import io.crossvenue.api.json.Words;
+import io.crossvenue.config.Times;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Set;
 
 /**
@@ -18,6 +20,8 @@ import java.util.Set;
 record AuditedRequest(String method, String uri, byte[] terms, HttpAnswer answer, boolean keepsDetail)
         implements AuditEntry.Details {
     private static final int SHORT_ANSWER_BYTES = 4 << 10;
+
+    private static final List<String> TIME_FIELDS = List.of("\"enterBy\":", "\"expireAt\":");
 
     /** No other field of an answer is kept. The rest would be long, and one holds a new key. */
     private static final Set<String> KEPT = Set.of(
@@ -48,7 +52,7 @@ record AuditedRequest(String method, String uri, byte[] terms, HttpAnswer answer
     public void write(JsonOut out, Scrubber scrub) {
         String body = new String(terms, StandardCharsets.UTF_8);
         String keptUri = scrub.apply(uri);
-        String keptBody = scrub.apply(body);
+        String keptBody = scrub.apply(body, withoutTimes(body));
         // A refusal may quote only the start of a key, which no hash can find.
         boolean withDetail = keepsDetail && keptUri.equals(uri) && keptBody.equals(body);
         String gist = answer.contentType().endsWith("json") ? gistOfAnswer(withDetail) : "";
@@ -59,6 +63,20 @@ record AuditedRequest(String method, String uri, byte[] terms, HttpAnswer answer
                 .number("status", answer.status())
                 // Only a detail can quote what the client sent.
                 .textIfAny("answer", gist.contains("detail") ? scrub.apply(gist) : gist);
+    }
+
+    /** See {@link Scrubber#apply(String, String)}. */
+    private static String withoutTimes(String body) {
+        String pasted = body;
+        for (String field : TIME_FIELDS) {
+            int at = pasted.indexOf(field);
+            int from = at < 0 ? 0 : pasted.indexOf('"', at + field.length()) + 1;
+            int to = from == 0 ? -1 : pasted.indexOf('"', from);
+            if (to > 0 && Times.isUsual(pasted.substring(from, to))) {
+                pasted = pasted.substring(0, from) + "\1".repeat(to - from) + pasted.substring(to);
+            }
+        }
+        return pasted;
     }
 
     private static boolean keeps(String field, boolean withDetail) {

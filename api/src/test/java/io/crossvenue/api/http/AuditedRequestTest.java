@@ -141,6 +141,23 @@ class AuditedRequestTest {
     }
 
     @Test
+    void aKeyInPlaceOfATimeOrBesideOneIsHiddenAndATimeIsKept() throws IOException {
+        server.front
+                .change("operator", new DeskChange.AddKey("bob", Keys.hash(CHOSEN)))
+                .join();
+        String time = "2030-01-31T16:00:00.123456Z";
+
+        String trail = trailOf(() -> {
+            for (String value : List.of(CHOSEN, time + CHOSEN, time + "\",\"account\":\"x" + CHOSEN)) {
+                server.call(
+                        "POST", "/v1/orders", OPERATOR, "{\"enterBy\": \"%s\",\"expireAt\":\"%<s\"}".formatted(value));
+            }
+        });
+
+        assertThat(trail).contains(time + "[a key]", "x[a key]").doesNotContain("K2mX");
+    }
+
+    @Test
     void aKeyThatIsSentInPlaceOfItsHashIsHidden() throws IOException {
         assertThat(trailOf(() -> server.call(
                         "POST", "/v1/admin/traders/bob/keys", OPERATOR, "{\"keyHash\":\"" + CHOSEN + "\"}")))
