@@ -173,6 +173,7 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [One time budget for a thread's large jobs](time-budget.md)
 - [A storm of TLS handshakes](tls-handshakes.md)
 - [Cold routers](warm-up.md)
+- [A successor that is warm, and has little else to do](warm-successor.md)
 
 ## Tests, checks and the lab
 

@@ -122,5 +122,5 @@ Of 20,914 timed `ioc` orders, 899 took over 95 ms, where the target allows 209.
 So the takeovers alone used up the allowance, and a second wave followed each a second later. The new leader's thread stayed 70 to 90% full for ten seconds, while its optimiser was busy.
 We guessed that the second wave was the first pass of `MarketMemory`, but the profile has almost none of that. It shows a collection, and no single large cost. Its cause is not known.
 
-**No design has been measured against this target.** Two are worth trying. `ContractWatch` could put off comparing listings, which took 8 to 11% of the thread in a takeover's first 400 ms.
+[Later work](warm-successor.md) measured three designs. At the time, two seemed worth trying. `ContractWatch` could put off comparing listings, which took 8 to 11% of the thread in a takeover's first 400 ms.
 And the compiler could be made to inline `HashMap.getNode`, which takes 3 to 5% of a leader's thread. One run that was to be the baseline, of `026e0bc6`, had a p99 of 1,708 ms at a load of about 70 on 32 cores, so the comparison was given up.
