@@ -44,6 +44,18 @@ Rates of orders were not used: a new contract's future rate is unknown, and a wh
 What this leaves: a forgotten shard behind three that never traded at any venue, or a backup from before the first start; a restarted front that reaches no replica of the shard with the forgotten orders; and orders beyond the 250,000 that a shard names, if their contract is listed again on another shard.
 Adding the shards again and listing each contract where it was closes all of these, and the runbook says to.
 
+## Measured
+
+One run each, on three real routers, on a host that other work kept busy. They show that it works, and are no benchmark.
+
+| | |
+|---|---|
+| `small` at 100 orders a second, with two `addShard` events | None refused, a clean audit, and at most 46 ms without an acknowledgement |
+| `admin add-shard --to 3` from one shard, with the command's own start | 5 s |
+| An upload of 30,000 contracts to three unreserved shards and a reserved one | 11 s. The shards then had 10,017, 10,017, 10,016 and none. |
+
+An earlier run of `desk-peak`, with a warm-up of 3 s and a campaign running beside it, stalled for 2.8 s and refused six orders as expired. The first of those was refused before the shard was asked for.
+
 ## Wrong guesses
 
 - A bot's last renewal could not be replayed to the new shard: a renewal lapses after 3 s, and a lease may last a day. The shard copies shard 0's leases instead.

@@ -24,7 +24,7 @@ public final class FillDownload {
      */
     public record Fetched(Path rows, String cursor) {}
 
-    /** @param filters further parameters, each after an ampersand */
+    /** The filters are further parameters, each after an ampersand. */
     public static Fetched ofSpan(
             ApiClient api, String path, @Nullable Instant from, @Nullable Instant to, String filters)
             throws IOException, InterruptedException {

@@ -27,8 +27,7 @@ import org.slf4j.LoggerFactory;
 final class PlacementCalls {
     private static final Logger LOG = LoggerFactory.getLogger(PlacementCalls.class);
 
-    private static final String OPENING =
-            "every venue to list its children. If a venue stays away, go on without it: crossvenue admin waive NAME --nothing-restored";
+    private static final String OPENING = "every venue to list its children; 'admin health' shows any that is away";
 
     private final ApiThread apiThread;
     private final LocalRouter local;
