@@ -7,7 +7,7 @@ import io.crossvenue.core.Time;
  * so it settles where they are a fixed share of the children. They then go to slow venues and to orders already late.
  */
 public final class QueryPace {
-    private static final double QUERIES_PER_CHILD = 0.245;
+    private static final double QUERIES_PER_CHILD = 0.16;
     private static final double STEP = 0.002;
     private static final double GOAL_LEAST_NS = Time.MILLIS;
     private static final double GOAL_MOST_NS = 500 * Time.MILLIS;
