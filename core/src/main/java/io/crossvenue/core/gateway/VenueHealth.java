@@ -66,6 +66,11 @@ final class VenueHealth {
                 && time.nowNs() - unansweredSinceNs > SILENCE_NS + 2 * timing.roundTripNs(0.5);
     }
 
+    /** Whether a message has waited longer than a usual round trip, with no word of any kind since. */
+    boolean mayHaveStalled() {
+        return unanswered > 0 && time.nowNs() - unansweredSinceNs > timing.usualRoundTripNs();
+    }
+
     /** Whether it is silent, but not yet for so long that it counts as out of reach. */
     boolean slow() {
         return connected && silent() && time.nowNs() - unansweredSinceNs < OUT_OF_REACH_NS;

@@ -3,6 +3,7 @@ package io.crossvenue.core.lead;
 import static io.crossvenue.core.lead.TestOrders.on;
 import static io.crossvenue.core.lead.TestOrders.terms;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.crossvenue.core.Fees;
 import io.crossvenue.core.desk.Contract;
@@ -10,6 +11,7 @@ import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.market.Book;
+import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Listing;
 import io.crossvenue.core.order.Outcome;
@@ -92,6 +94,62 @@ class BrokenFeedTest {
         shard.waitMillis(5);
 
         assertThat(shard.b.orders).extracting(VenueOrder::price).containsExactly(5_100);
+    }
+
+    @Test
+    void aVenueThatStillAnswersIsTriedAtItsLastPriceForItsLastSize() {
+        breakTheFeedOfAVenueThatStillAnswers();
+
+        shard.submit(terms(Side.BUY, 60, 9_000, TimeInForce.IOC));
+        shard.submit(terms(Side.BUY, 60, 9_000, TimeInForce.IOC));
+
+        assertThat(shard.b.orders.subList(1, shard.b.orders.size()))
+                .extracting(VenueOrder::price, VenueOrder::sizeHundredths)
+                .containsExactly(tuple(5_000, 60_00L), tuple(5_000, 40_00L));
+        assertThat(shard.a.orders).extracting(VenueOrder::sizeHundredths).containsExactly(20_00L);
+    }
+
+    @Test
+    void anOrderThatFindsThatPriceGoneTakesTheNextBestAtOnce() {
+        breakTheFeedOfAVenueThatStillAnswers();
+        shard.submit(terms(Side.BUY, 60, 9_000, TimeInForce.IOC));
+
+        shard.b.reports(ChildState.CANCELLED, 0);
+
+        assertThat(shard.b.orders).hasSize(2);
+        assertThat(shard.a.orders).extracting(VenueOrder::sizeHundredths).containsExactly(60_00L);
+    }
+
+    @Test
+    void aVenueThatThenStallsGetsNoMoreChildrenAfterOneRoundTrip() {
+        breakTheFeedOfAVenueThatStillAnswers();
+        shard.submit(terms(Side.BUY, 10, 9_000, TimeInForce.IOC));
+        shard.waitMillis(60);
+
+        long later = shard.submit(terms(Side.BUY, 10, 9_000, TimeInForce.IOC));
+        shard.waitMillis(2_000);
+
+        assertThat(shard.b.orders).hasSize(2);
+        assertThat(shard.order(later).children()).extracting(Child::venue).containsExactly("A");
+    }
+
+    @Test
+    void suchAChildNeverMeetsAColleague() {
+        shard.submit(on("B", terms(Side.SELL, 5, 4_900, TimeInForce.GTC)));
+        shard.b.reports(ChildState.WORKING, 0);
+        breakTheFeedOfAVenueThatStillAnswers();
+
+        long order = shard.submit(terms(Side.BUY, 60, 9_000, TimeInForce.IOC));
+
+        assertThat(shard.order(order).children()).isEmpty();
+    }
+
+    private void breakTheFeedOfAVenueThatStillAnswers() {
+        shard.submit(on("B", terms(Side.BUY, 1, 1_000, TimeInForce.GTC)));
+        shard.b.feedCatchesUp();
+        shard.market.feed("B").broke();
+        shard.waitMillis(20);
+        shard.b.reports(ChildState.WORKING, 0);
     }
 
     @Test
