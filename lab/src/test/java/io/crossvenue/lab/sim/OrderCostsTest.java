@@ -22,7 +22,7 @@ class OrderCostsTest {
             // For each order: what is counted, the most in desk-peak, and the most in hot-shard's rush.
             new Budget("plans", OrderCosts::plans, 3.50, 2.45),
             new Budget("children", OrderCosts::children, 2.17, 1.90),
-            new Budget("venue messages", OrderCosts::venueMessages, 2.98, 2.45),
+            new Budget("venue messages", OrderCosts::venueMessages, 2.80, 2.35),
             new Budget("commands", OrderCosts::commands, 8.45, 6.20),
             new Budget("KB allocated", OrderCosts::kilobytes, 400, 235));
 

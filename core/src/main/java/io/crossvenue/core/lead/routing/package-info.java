@@ -76,7 +76,8 @@
  *       or gone. If the feed has passed that child's expiry, shows less than the desk has there, or has fallen by more
  *       than the size ahead of it, the venue is asked.
  *   <li>The venue's feed has just broken. The share waits up to 2 s from its last word, until it sends a new book or
- *       the other venues' prices move.
+ *       the other venues' prices move. If the venue's order session has spoken since that word, and nothing has gone
+ *       unanswered for a round trip, the share sends a child for the last book's free size instead.
  *   <li>The venue is out of messages. The share waits until it can take a child, for as long as the order's time
  *       allows.
  *   <li>The venue is logging on. The share waits up to 2.5 s under a new leader. After a lost session it waits up to 2
