@@ -27,6 +27,7 @@ public record Jvms(String mainClass, List<String> routerOptions, List<String> ot
     private static final int OPTIMISING_CORES_MIN = 9;
 
     private static final int SHARE_MIN = 4;
+    private static final String SMALL_HEAP = "-Xmx(?!([2-9]|[1-9][0-9]+)[gG]$).*";
     private static final String COLLECTOR = "-XX:\\+Use\\w+GC";
 
     public static Jvms frugal(String mainClass) {
@@ -72,6 +73,7 @@ public record Jvms(String mainClass, List<String> routerOptions, List<String> ot
         for (String option : options) {
             // Of other options the last one wins, but two collectors are an error.
             command.removeIf(earlier -> option.matches(COLLECTOR) && earlier.matches(COLLECTOR));
+            command.removeIf(earlier -> option.matches(SMALL_HEAP) && earlier.startsWith("-XX:NewSize"));
             command.add(option);
         }
         command.addAll(List.of("-cp", ClassPaths.of(role), mainClass, role));
