@@ -24,6 +24,12 @@ public interface Connection {
     /** Bytes sent that the socket has not yet taken. The sender bounds this, usually by closing. */
     long backlogBytes();
 
+    /**
+     * May give the handler what has arrived, without waiting for the loop's next turn. The handler runs inside this call, so
+     * make it only {@linkplain Loop#afterEachTask between tasks}.
+     */
+    default void poll() {}
+
     /** While paused nothing is received, and the other end's backlog grows. */
     void pauseReading(boolean paused);
 

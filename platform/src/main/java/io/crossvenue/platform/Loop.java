@@ -18,6 +18,14 @@ public interface Loop extends Executor {
     @Override
     void execute(Runnable task);
 
+    /**
+     * The same, but the task may pass the loop's other tasks and its unread input. It is for the few steps that a commit waits
+     * for, which would otherwise wait for the end of a busy loop's turn.
+     */
+    default void executeFirst(Runnable task) {
+        execute(task);
+    }
+
     Timer schedule(long delayNs, Runnable task);
 
     /**
@@ -35,7 +43,7 @@ public interface Loop extends Executor {
     default void restBetweenTurns(Rest rest) {}
 
     /**
-     * From now on the loop runs this check after each task or timer, in place of any earlier one. It is for what cannot wait
+     * From now on the loop runs this check after each task, timer or read, in place of any earlier one. It is for what cannot wait
      * behind a backlog of them, and must cost next to nothing.
      */
     default void afterEachTask(Runnable check) {}

@@ -8,7 +8,9 @@ import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.unix.UnixChannel;
 import io.netty.util.NetUtil;
+import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -33,6 +35,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     private @Nullable ByteBuf gathered;
     private @Nullable String closeReason;
     private boolean readingPaused;
+    private boolean reading;
     private boolean moving;
     private boolean closedHere;
     private boolean inactive;
@@ -73,6 +76,29 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     @Override
     public long backlogBytes() {
         return unwrittenBytes.get() + (gathered == null ? 0 : gathered.readableBytes());
+    }
+
+    /** Netty reads only when its loop next asks the kernel, so this reads the socket itself. The loop still finds its end. */
+    @Override
+    public void poll() {
+        // TLS cannot be given more bytes while it is handing some over.
+        if (reading || readingPaused || moving || !(channel instanceof UnixChannel socket) || !socket.isActive()) {
+            return;
+        }
+        ByteBuf bytes = channel.alloc().directBuffer(FIRST_BUFFER_BYTES);
+        try {
+            ByteBuffer room = bytes.internalNioBuffer(0, FIRST_BUFFER_BYTES);
+            int read = socket.fd().read(room, room.position(), room.limit());
+            if (read > 0) {
+                channel.pipeline()
+                        .fireChannelRead(bytes.writerIndex(read).retain())
+                        .fireChannelReadComplete();
+            }
+        } catch (IOException e) {
+            channel.pipeline().fireExceptionCaught(e);
+        } finally {
+            bytes.release();
+        }
     }
 
     @Override
@@ -134,7 +160,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
         held.add((ByteBuf) message);
+        reading = true;
         loop.run(this::deliver);
+        reading = false;
     }
 
     @Override

@@ -11,6 +11,8 @@ import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import java.lang.management.ManagementFactory;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -23,7 +25,10 @@ final class NettyLoop implements Loop {
     private final EventLoop eventLoop;
     private final Rests rests;
     private final TimeBudget budget = new TimeBudget(this);
+    private final Queue<Runnable> first = new ConcurrentLinkedQueue<>();
+    private final Runnable betweenTasks = this::betweenTasks;
     private Runnable afterEachTask = () -> {};
+    private boolean running;
 
     /** 0 until the thread has started. */
     private volatile long threadId;
@@ -55,6 +60,14 @@ final class NettyLoop implements Loop {
             eventLoop.execute(guarded(task));
         } catch (RejectedExecutionException e) {
             ignoreIfStopped(e);
+        }
+    }
+
+    @Override
+    public void executeFirst(Runnable task) {
+        first.add(task);
+        if (!eventLoop.inEventLoop() || !running) {
+            execute(() -> {}); // It wakes the loop, and any task is followed by these.
         }
     }
 
@@ -103,18 +116,34 @@ final class NettyLoop implements Loop {
         return eventLoop instanceof IoEventLoop io && io.isIoType(EpollIoHandler.class);
     }
 
-    /** A loop that is stopping runs nothing more, so its owner sees no cascade of closing connections. */
     private Runnable guarded(Runnable task) {
-        return () -> {
-            run(task);
-            run(afterEachTask);
-        };
+        return () -> run(task);
     }
 
+    /** A loop that is stopping runs nothing more, so its owner sees no cascade of closing connections. */
     void run(Runnable task) {
-        if (!eventLoop.isShuttingDown()) {
-            rests.working();
-            host.guard(task);
+        if (eventLoop.isShuttingDown()) {
+            return;
+        }
+        boolean nested = running;
+        running = true;
+        rests.working();
+        host.guard(task);
+        if (!nested) {
+            host.guard(betweenTasks);
+            running = false;
+        }
+    }
+
+    private void betweenTasks() {
+        runFirst();
+        afterEachTask.run();
+        runFirst();
+    }
+
+    private void runFirst() {
+        for (Runnable task = first.poll(); task != null; task = first.poll()) {
+            task.run();
         }
     }
 

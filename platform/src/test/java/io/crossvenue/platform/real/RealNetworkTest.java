@@ -21,6 +21,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
@@ -88,6 +89,36 @@ class RealNetworkTest {
         assertThat(Arrays.mismatch(first.bytes.toByteArray(), payload)).isEqualTo(-1);
         assertThat(Arrays.mismatch(sender.bytes.toByteArray(), payload)).isEqualTo(-1);
         assertThat(first.closed).isNotDone();
+    }
+
+    @Test
+    void aLoopThatNeverEndsItsTurnCanPoll() throws Exception {
+        Polling.check(host, null);
+    }
+
+    @Test
+    void aTaskThatGoesFirstPassesThoseThatWait() throws Exception {
+        List<String> ran = new ArrayList<>();
+        Semaphore queued = new Semaphore(0);
+        CompletableFuture<Boolean> ended = new CompletableFuture<>();
+        Semaphore began = new Semaphore(0);
+        server.execute(() -> {
+            began.release();
+            queued.acquireUninterruptibly();
+            server.executeFirst(() -> ran.add("own"));
+            ran.add("running");
+        });
+        began.acquire();
+        server.execute(() -> ran.add("ordinary"));
+        server.executeFirst(() -> ran.add("another thread's"));
+        server.execute(() -> ended.complete(true));
+        queued.release();
+        ended.get();
+
+        assertThat(ran).containsExactly("running", "another thread's", "own", "ordinary");
+        CompletableFuture<Boolean> woken = new CompletableFuture<>();
+        server.executeFirst(() -> woken.complete(true));
+        woken.get();
     }
 
     @Test

@@ -25,12 +25,19 @@ public final class DiskWorker {
     private final Host host;
     private final Loop loop;
     private final Executor worker;
+    private final Executor reports;
     private int failing;
     private final AtomicInteger unfinished = new AtomicInteger();
     private volatile long progressedAtNs;
     private String lastFailure = "";
 
     public DiskWorker(Host host, Loop loop, String name) {
+        this(host, loop, name, loop);
+    }
+
+    /** @param reports runs each outcome on the loop */
+    DiskWorker(Host host, Loop loop, String name, Executor reports) {
+        this.reports = reports;
         this.host = host;
         this.loop = loop;
         this.worker = host.newWorker(name);
@@ -87,7 +94,7 @@ public final class DiskWorker {
     }
 
     private void report(Runnable outcome) {
-        loop.execute(() -> {
+        reports.execute(() -> {
             progressedAtNs = loop.nowNs();
             unfinished.decrementAndGet();
             outcome.run();

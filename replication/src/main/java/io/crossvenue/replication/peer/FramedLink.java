@@ -100,6 +100,13 @@ final class FramedLink implements Link, Connection.Handler {
     }
 
     @Override
+    public void poll() {
+        if (connection != null) {
+            connection.poll();
+        }
+    }
+
+    @Override
     public void close() {
         Connection open = connection;
         connection = null;

@@ -14,6 +14,9 @@ public interface Link {
     /** Makes what was sent leave now, and not at the end of this turn of the loop. */
     void flush();
 
+    /** See {@link io.crossvenue.platform.Connection#poll}. */
+    default void poll() {}
+
     void close();
 
     /** What happens on a link. */

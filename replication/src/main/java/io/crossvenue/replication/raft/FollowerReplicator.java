@@ -87,6 +87,11 @@ final class FollowerReplicator {
         heartbeat();
     }
 
+    /** Whether it has been sent entries after this index that it has yet to confirm. */
+    boolean owesAnswerAfter(long index) {
+        return !unanswered.isEmpty() && unanswered.getLast().lastIndex > index;
+    }
+
     long matchIndex() {
         return node.matchIndex(follower);
     }

@@ -102,6 +102,14 @@ final class ReplicaLinks {
         return links.size() + 1 >= group.majority();
     }
 
+    /** See {@link Link#poll}. */
+    void poll(int router) {
+        Link link = links.get(router);
+        if (link != null) {
+            link.poll();
+        }
+    }
+
     /** Sends at once, or not at all if there is no link. */
     void send(int router, ReplicaMessage message) {
         Link link = links.get(router);

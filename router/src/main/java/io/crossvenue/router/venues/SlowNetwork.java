@@ -76,6 +76,11 @@ public record SlowNetwork(Network real, Host host, Function<Address, LinkQuality
         }
 
         @Override
+        public void poll() {
+            socket().poll();
+        }
+
+        @Override
         public void pauseReading(boolean paused) {
             socket().pauseReading(paused);
         }

@@ -46,6 +46,11 @@ final class FrontLinks {
         List.copyOf(fronts).forEach(front -> front.link().send(now, frame));
     }
 
+    /** Sends what has been said to them once the present task has ended, and not at the end of a long turn. */
+    void flushSoon() {
+        loop.executeFirst(() -> List.copyOf(fronts).forEach(front -> front.link().flush()));
+    }
+
     /** The fronts take what the term left unanswered to the next leader. */
     void termEnded() {
         fronts.forEach(front -> front.abandon(call -> !(call instanceof Call.Read)));
