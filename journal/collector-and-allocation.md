@@ -47,3 +47,21 @@ misses. It is still the hottest Java method, at 9% of the thread; the gain was n
 |---|--:|--:|
 | The peak on routers of 4 cores (cores used, 18 s) | 1.44 | 0.86 |
 | Idle, with 1,800 traders connected, just after a little trading | 0.07 | 0.03 to 0.06 |
+
+## A floor under the young generation
+
+In an overloaded `order-path` run the collector took 170 of the routers' 1,490 µs an order, half as much as all the shards' threads. Its log showed why.
+A pause scans the old objects that have been written since the last, and a busy router writes much the same ones all the time. After 200 MB of allocation it scanned 28,000 cards, and after 800 MB 43,000.
+So when a pause missed the goal of 15 ms, G1 shrank the young generation as far as 100 MB, and got more pauses that were hardly shorter. Most of what survived one collection also survived the next, and was copied twice.
+
+The three routers of one cluster each had their own options, on 12 crowded Xeon cores at 5,000 orders a second. They allocated 11 to 12.5 GB each in the 50 s that were counted. The run was not audited, and the routers may not have led the same number of shards.
+
+| Options | Pauses | In all, ms | Median | Longest |
+|---|--:|--:|--:|--:|
+| 0.6.0's | 94 | 2,423 | 22 | 74 |
+| Survivors are old at once | 73 | 1,795 | 21 | 71 |
+| **That, with a young generation of at least 512 MB** | 24 | 677 | 28 | 71 |
+
+The floor is a size and not a share of the heap, since a quarter of a large heap would make long pauses. A heap of under 2 GB goes without it.
+
+Turning off concurrent refinement was tried in another run, at 4,000 a second. It had nothing to save there, since refining took 2 µs an order until G1 missed its goal, and its options do not exist in JDK 25.

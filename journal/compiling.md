@@ -114,3 +114,17 @@ Then a cold leader takes about 1,250 orders a second, while 667 keep coming and 
 
 On 32 cores at `b7364830`, one unaudited run each was cut off about 10 s after the kill. With the options chosen, the first acknowledgement came after 5.1 s, 207 orders were refused, and those of the tenth second had a p95 of 333 ms.
 With the quick compiler alone it was 4.9 s and 94 refused, and the ninth second had 1,212 ms, against 919. So the optimiser is not what holds the recovery up. 0.4.0 refused 71 to 165 on another host, and was not run beside these.
+
+## Why the optimiser is still busy after a minute
+
+We suspected deoptimisations. A log of every compilation, in `order-path` on three shards with a ramp to 4,000 orders a second, showed few. This is one router, on 12 crowded Xeon cores.
+
+| Seconds since its start | 0–10 | 10–20 | 20–30 | 30–40 | 40–50 | 50–60 | 60–70 |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Methods optimised | 788 | 856 | 579 | 749 | 668 | 377 | 230 |
+| Optimised code thrown away | 62 | 109 | 79 | 66 | 41 | 68 | 20 |
+
+Its 4,347 compilations were of 3,671 different methods. The optimiser is working through a long tail: a method that runs once for each log entry needs most of a minute to reach its threshold.
+By the last columns it takes about 40 µs an order on each router, and over 90% of the Java samples on the shards' and the API's threads are already in its code.
+
+The two other routers tried reports every 2^11 calls, and fewer loop optimisations. Their optimisers took 37 and 36 µs against 47, but they led different numbers of shards, so that shows nothing. The options stay.

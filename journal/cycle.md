@@ -57,3 +57,17 @@ The final code still holds other news for 3 ms. If the needed follower stalls, o
 | `failover`: ms without an acknowledgement; without a child | 245; 268 | 292; 409 |
 
 On such a machine a commit outlasts the cycle, so a leader always awaits one and never rests, where it used to nap. That may be why the shards cost more at 6,000. A short rest during commits [saved nothing](second-thread.md#measured).
+
+## Longer cycles, tried again in 0.7.0
+A busy thread might have been given a longer cycle than 3 ms. So one run changed the cycle every 5 s: `order-path` on three shards at 5,000 orders a second, on 12 crowded Xeon cores.
+These are the five windows in a row in which nothing queued. CPU is in µs an order, for three routers.
+
+| Cycle, ms; turns in it | Shards' threads | Logs' | API's | To done, p50 ms |
+|---|--:|--:|--:|--:|
+| 3; 3 | 619 | 94 | 307 | 19 |
+| 5; 5, twice | 572; 584 | 70; 68 | 306; 305 | 22; 38 |
+| 5; 3 | 575 | 64 | 287 | 31 |
+| 8; 3 | 583 | 56 | 284 | 42 |
+
+At most 7% of the routers' CPU was saved, and the median rose by far more than the cycle did. Most of the cost is now work for each order. A full thread also lengthens its own turns: at `desk-peak`, one made only 370 entries a second.
+So the cycle stays, and a busy leader [commits between its tasks](commits-between-tasks.md) instead.

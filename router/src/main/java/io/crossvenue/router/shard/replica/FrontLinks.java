@@ -48,7 +48,8 @@ final class FrontLinks {
 
     /** Sends what has been said to them once the present task has ended, and not at the end of a long turn. */
     void flushSoon() {
-        loop.executeFirst(() -> List.copyOf(fronts).forEach(front -> front.link().flush()));
+        loop.executeFirst(
+                () -> List.copyOf(fronts).forEach(front -> front.link().flush()));
     }
 
     /** The fronts take what the term left unanswered to the next leader. */
