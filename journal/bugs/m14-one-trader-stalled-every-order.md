@@ -8,4 +8,5 @@
 
 Sorting traders by name would have needed no new class, but would have changed that list's order.
 
-**Test.** `RosterTest.changingOneOfManyTradersCopiesFewOfTheOthers` counts the bytes that three changes allocate.
+**Test.** `RosterTest.changingOneOfManyTradersCopiesFewOfTheOthers` counts the bytes that three changes allocate: under 1 MB, where it was 57.
+On real processes with 40,000 more traders, a bystander's p90 beside a stream of changes was 1.8 times as long as on a small desk.

@@ -1,13 +1,10 @@
 package io.crossvenue.core.desk;
 
-import java.util.AbstractCollection;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HexFormat;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -15,16 +12,19 @@ import org.jspecify.annotations.Nullable;
 final class OrderedRows<V> {
     final SortedRows<V> byName;
 
-    /** Each name under its place, which is written so that places sort as numbers do. */
-    private final SortedRows<String> names;
+    /** Each name's place, which is written so that places sort as numbers do. */
+    private final SortedRows<String> places;
+
+    private final SortedRows<V> byPlace;
 
     OrderedRows() {
-        this(new SortedRows<>(), new SortedRows<>());
+        this(new SortedRows<>(), new SortedRows<>(), new SortedRows<>());
     }
 
-    private OrderedRows(SortedRows<V> byName, SortedRows<String> names) {
+    private OrderedRows(SortedRows<V> byName, SortedRows<String> places, SortedRows<V> byPlace) {
         this.byName = byName;
-        this.names = names;
+        this.places = places;
+        this.byPlace = byPlace;
     }
 
     @Nullable
@@ -34,40 +34,24 @@ final class OrderedRows<V> {
 
     /** A view, which costs nothing until it is read. */
     Collection<V> values() {
-        return new AbstractCollection<>() {
-            @Override
-            public Iterator<V> iterator() {
-                Iterator<String> each = names.values().iterator();
-                return new Iterator<>() {
-                    @Override
-                    public boolean hasNext() {
-                        return each.hasNext();
-                    }
-
-                    @Override
-                    public V next() {
-                        return Objects.requireNonNull(get(each.next()));
-                    }
-                };
-            }
-
-            @Override
-            public int size() {
-                return names.size();
-            }
-        };
+        return byPlace.values();
     }
 
     /** Of two rows with one name, the later wins. */
     OrderedRows<V> with(List<V> rows, Function<V, String> nameOf) {
-        Map<String, @Nullable V> edits = new HashMap<>();
+        Map<String, @Nullable V> named = new HashMap<>();
         Map<String, @Nullable String> added = new HashMap<>();
+        Map<String, @Nullable V> placed = new HashMap<>();
         for (V row : rows) {
             String name = nameOf.apply(row);
-            if (edits.put(name, row) == null && get(name) == null) {
-                added.put(HexFormat.of().toHexDigits(names.size() + added.size()), name);
+            String place = added.getOrDefault(name, places.get(name));
+            if (place == null) {
+                place = HexFormat.of().toHexDigits(places.size() + added.size());
+                added.put(name, place);
             }
+            named.put(name, row);
+            placed.put(place, row);
         }
-        return new OrderedRows<>(byName.with(edits), names.with(added));
+        return new OrderedRows<>(byName.with(named), places.with(added), byPlace.with(placed));
     }
 }
