@@ -110,6 +110,7 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [Kills and revocations without shard 0](stops-without-shard-0.md)
 - [What caps a child: the position, and the venue's cash](closing-and-cash.md)
 - [Positions are kept in the ledger](positions-in-the-ledger.md)
+- [Two million customers in a shard's positions](brokers-customers.md)
 - [Undoing a booking in a moving average](undoing-a-booking.md)
 - [Answering a span whole and for good](whole-spans.md)
 

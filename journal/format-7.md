@@ -17,13 +17,13 @@ Before anything changed, 0.6.0's code wrote one folder for each of the four kept
 
 | Feature | Stored as | What the feature still has to do |
 |---|---|---|
-| The role `broker` | `Role.BROKER` | Replace `Role.OFFERED`, which keeps it from the API and from files. `QuickSubmits` and `TradingSession` name `Role.TRADER`. |
+| The role `broker` | `Role.BROKER` | [Done](brokers-customers.md), like the next three. |
 | A customer's order and children | `Order.forCustomer`, beside the existing `account` | Set it in `OrderChanges.submit`, from the role. A child's account is its parent's. |
 | A customer's position | The name that `Order.holder()` gives: `broker/account` | Key positions by it. |
 | A customer's adjustment | `Adjustment.account` and `holder()` | Parse and require it. |
 | `selfTradeScope` | `VenueTerms.selfTradeScope` | Add it to `Draft`. |
 | `amount` | `ExtraTerms.amountMicros`, in `OrderOptions.extra` | Work out `spent` from the fills, which only grow. |
-| Settlements | `Settlement`, in `PositionState.settlements` and `lastSettlement` | Make the rows in slices, and move them to the archive. |
+| Settlements | `SettlementPage`, in `PositionState.settlements` and `settlementsEnd` | [Done](brokers-customers.md). They stay in the ledger. |
 | `displaySize`, `sliceMs`, `stopPrice` | `ExtraTerms` | Check them in `OrderOptions.check`. |
 | `released`, `triggeredAt` | `Order.released`, which `OrderEdit.Release` raises | Bind `free()` and each intent by it, and check a slice against the entry's time. Null means that nothing is released yet. |
 | `dailyLoss`, the day's start and zone | `Limits.dailyLossMicros` and `Limits.day` | `LimitsEntry` uses a constructor that drops both. |

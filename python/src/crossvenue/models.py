@@ -1,4 +1,4 @@
-"""Orders, books and payouts. Prices, money and sizes are exact decimals, and `raw` has every field that the router sent."""
+"""What the routers answer. Prices, money and sizes are exact decimals, and `raw` has every field that was sent."""
 
 import re
 from dataclasses import dataclass, field

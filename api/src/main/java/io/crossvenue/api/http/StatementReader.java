@@ -15,7 +15,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
@@ -43,7 +45,13 @@ public final class StatementReader {
     private final Deque<Integer> unreadStakes = new ArrayDeque<>();
 
     private String lastAccount = "";
-    private @Nullable CustomerStakes fetchedStakes;
+
+    /** They are added on another thread, while the next page is fetched. */
+    private final Queue<CustomerStakes> fetchedStakes = new ConcurrentLinkedQueue<>();
+
+    /** A broker has thousands of pages, so each is fetched while the last is added. */
+    private @Nullable CompletableFuture<Front.Page> ahead;
+
     private boolean ownRowsTaken;
 
     private final ToIntFunction<Order> shardOf;
@@ -129,11 +137,20 @@ public final class StatementReader {
 
     /** The next orders. After a failure it asks for the same ones again. */
     public CompletableFuture<Front.Page> page() {
+        CompletableFuture<Front.Page> due = ahead == null ? fetch() : ahead;
+        ahead = null;
+        return due.thenApply(page -> {
+            ahead = customers != null && list != null ? fetch() : null;
+            return page;
+        });
+    }
+
+    private CompletableFuture<Front.Page> fetch() {
 
         if (!unreadStakes.isEmpty()) {
             return front.customerStakes(unreadStakes.getFirst(), holder, lastAccount, start.fromMicros())
                     .thenApply(page -> {
-                        fetchedStakes = page;
+                        fetchedStakes.add(page);
                         lastAccount = page.more()
                                 ? page.accounts()
                                         .get(page.accounts().size() - 1)
@@ -162,9 +179,8 @@ public final class StatementReader {
     }
 
     public void add(List<Order> orders) throws IOException {
-        if (customers != null && fetchedStakes != null) {
-            customers.add(fetchedStakes);
-            fetchedStakes = null;
+        while (customers != null && !fetchedStakes.isEmpty()) {
+            customers.add(fetchedStakes.remove());
         }
         for (Order order : orders) {
             boolean isNew = met.add(shardOf.applyAsInt(order), order.number());

@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crossvenue.core.Fees;
 import io.crossvenue.core.desk.Adjustment;
 import io.crossvenue.core.desk.Contract;
+import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.DeskChanges;
+import io.crossvenue.core.desk.DeskCopies;
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.desk.Payout;
@@ -45,6 +48,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A real ledger with the broker B, and as many traders as are asked for. A holder is named as in {@link Holders}. */
@@ -168,6 +172,16 @@ final class BrokerBooks {
         change(new DeskChange.Retire(List.of(new Retired(contract, 0))));
     }
 
+    /** As a leader does with its router's desk. */
+    void meet(Desk routers) {
+        Desk next = DeskCopies.ofShard(ledger.desk(), routers);
+        List<DeskChange> slices = DeskChanges.slices(next.whole());
+        long token = next.version().hash();
+        IntStream.range(0, slices.size())
+                .forEach(index -> apply(new DeskCommand.StageDesk(token, index, slices.get(index))));
+        apply(new DeskCommand.AdoptDesk(token, slices.size()));
+    }
+
     /** Returns how many slices that took. */
     int sweepAll() {
         int slices = 0;
@@ -205,7 +219,8 @@ final class BrokerBooks {
     }
 
     void change(DeskChange change) {
-        apply(new DeskCommand.Revise(new Revision(ledger.desk().revision() + 1, 0, "ops", nowMicros + 1_000, change)));
+        apply(new DeskCommand.Revise(
+                Revision.following(ledger.desk().version(), nowMicros + 1, "ops", nowMicros + 1_000, change)));
     }
 
     boolean apply(Command command) {

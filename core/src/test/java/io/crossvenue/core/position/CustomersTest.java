@@ -3,8 +3,11 @@ package io.crossvenue.core.position;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.DeskCopies;
 import io.crossvenue.core.desk.Limits;
+import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.ledger.LedgerRules;
 import io.crossvenue.core.ledger.PositionCommand;
 import io.crossvenue.core.money.Sizes;
@@ -65,6 +68,15 @@ class CustomersTest {
     }
 
     @Test
+    void onlyItsOwnMessageRateBindsABroker() {
+        assertThat(books.ledger.desk().limitsOf("ann").messagesPerSec()).isPositive();
+        assertThat(books.ledger.desk().limitsOf("B").messagesPerSec()).isZero();
+
+        books.change(new DeskChange.SetLimits("B", new Limits(0, 0, 0, 0, 5_000, 0)));
+        assertThat(books.ledger.desk().limitsOf("B").messagesPerSec()).isEqualTo(5_000);
+    }
+
+    @Test
     void anotherTradersAccountStaysALabel() {
         books.trade("ann/fund", "C", "alder", 100, 5_000);
 
@@ -86,12 +98,7 @@ class CustomersTest {
 
         books.retire("C");
         assertThat(books.sweepAll()).isGreaterThan(10);
-        assertThat(books.ledger
-                        .positions()
-                        .view("B")
-                        .retired(books.ledger.desk())
-                        .cashMicros())
-                .isEqualTo(CROWD * 1_000_000L);
+        assertThat(brokersRetiredCash()).isEqualTo(CROWD * 1_000_000L);
         assertThat(books.ledger
                         .positions()
                         .view("B/7")
@@ -105,6 +112,42 @@ class CustomersTest {
         assertThat(books.sweepAll()).isGreaterThan(5);
         assertThat(books.ledger.frozenState().get().positions().customers()).isEmpty();
         assertThat(books.settlements()).hasSize(CROWD);
+    }
+
+    @Test
+    void aShardThatHearsOfAContractsWholeEndAtOncePaysEveryCustomer() {
+        IntStream.range(0, CROWD).forEach(n -> books.trade("B/" + n, "C", "alder", 2, 5_000));
+        Ledger behind = books.ledger.copy(order -> {});
+        endAndFree();
+        Desk newest = books.ledger.desk();
+
+        books.ledger = behind;
+        books.meet(newest);
+        books.sweepAll();
+
+        assertThat(books.settlements()).hasSize(CROWD).allMatch(row -> row.cashMicros() == 2_000_000);
+        assertThat(brokersRetiredCash()).isEqualTo(CROWD * 1_000_000L);
+        assertThat(books.ledger.frozenState().get().positions().customers()).isEmpty();
+    }
+
+    @Test
+    void aPickThatDropsAContractsEndGivesCustomersTheirPositionsBackAndTakesBackWhatWasPaid() {
+        forkAndPick(CROWD);
+
+        books.ledger.positions().afterPicks().requireNoDoubt();
+        assertThat(books.ledger.positions().in("C").size()).isEqualTo(CROWD * 2_00L);
+        assertThat(brokersRetiredCash()).isZero();
+        List<Settlement> rows = books.settlements();
+        assertThat(rows.stream().mapToLong(Settlement::size).sum()).isEqualTo(CROWD * 2_00L);
+        assertThat(rows.stream().mapToLong(Settlement::cashMicros).sum()).isEqualTo(CROWD * 500_000L);
+    }
+
+    @Test
+    void ifTheyWereTooManyToKeepThePickSaysSo() {
+        forkAndPick(FreedPositions.CUSTOMERS_MAX + 1);
+
+        assertThatThrownBy(() -> books.ledger.positions().afterPicks().requireNoDoubt())
+                .hasMessageContaining("no longer has those positions");
     }
 
     @Test
@@ -223,6 +266,29 @@ class CustomersTest {
         }
         assertThat(positions.view("B").retired(both.ledger.desk())).isEqualTo(total);
         assertThat(positions.in("C").anyTraded()).isFalse();
+    }
+
+    private void endAndFree() {
+        books.resolve("C", "", 10_000);
+        books.retire("C");
+        books.change(new DeskChange.FreeNames(List.of("C")));
+    }
+
+    /** The copy that pays 0.25 is picked, after the shard has followed one that paid 1 and freed the name. */
+    private void forkAndPick(int customers) {
+        IntStream.range(0, customers).forEach(n -> books.trade("B/" + n, "C", "alder", 2, 5_000));
+        Ledger atFork = books.ledger.copy(order -> {});
+        books.resolve("C", "", 2_500);
+        Desk picked = books.ledger.desk();
+        books.ledger = atFork;
+        endAndFree();
+        books.meet(picked);
+        books.meet(DeskCopies.pick(books.ledger.desk(), picked.version().id(), 7, "ops", books.nowMicros));
+        books.sweepAll();
+    }
+
+    private long brokersRetiredCash() {
+        return books.ledger.positions().view("B").retired(books.ledger.desk()).cashMicros();
     }
 
     private List<String> listed(String contract, int limit) {

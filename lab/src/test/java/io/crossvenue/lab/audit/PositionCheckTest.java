@@ -59,6 +59,37 @@ class PositionCheckTest {
     }
 
     @Test
+    void anAccountMayNotCloseWhatAnotherBought() {
+        RunRecords records = RunRecords.oneGoodOrder()
+                .client(
+                        20,
+                        "submit",
+                        "'key':'a/2','side':'sell','contract':'C0','size':40,'limit':'0.40','timeInForce':'ioc','reduceOnly':true,'account':'other'")
+                .ack(21, "a/2", "L")
+                .venue(22, "alder", "order", "L-1", "'contract':'C0','side':'sell','size':40,'timeInForce':'ioc'")
+                .fill(23, "alder", "L-1", 40, "0.50", "0")
+                .done(23, "alder", "L-1", "filled")
+                .report(25, "L", "filled", 40);
+
+        assertThat(kinds(records)).containsExactly("closed-past-zero");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100, 100, true", "99, 100, false", "100, 99, false", "0, 0, false"})
+    void settlementsMustAddUpToWhatTheResultPays(int size, int cash, boolean right) {
+        RunRecords records = showing("{'contract':'C0','byVenue':{},'cash':'48.25','fees':'1.75'}")
+                .line(Audit.POSITION_RECORD, 30, "resolve", "'contract':'C0','payout':'1'")
+                .line(
+                        Audit.POSITION_RECORD,
+                        30,
+                        "settlements",
+                        "'rows':[{'trader':'a','account':'','contract':'C0','venue':'alder','size':%d,'cash':'%d'}]"
+                                .formatted(size, cash));
+
+        assertThat(kinds(records)).isEqualTo(right ? List.of() : List.of("wrong-settlement"));
+    }
+
+    @Test
     void aLaterOrdinaryOrderIsNoExcuseForPassingZero() {
         String sale = "'contract':'C0','side':'sell','size':100,'timeInForce':'gtc','price':'0.50'";
         RunRecords records = RunRecords.oneGoodOrder()

@@ -28,6 +28,22 @@ class ThrottleTest {
     }
 
     @Test
+    void aBrokerIsRefusedNoSoonerThanTheAverageTraderHoweverMuchItSends() {
+        throttle.shed(99, 0);
+        for (int round = 0; round < 100; round++) {
+            List.of("ann", "bob", "quiet/" + round / 50)
+                    .subList(0, round % 50 == 0 ? 3 : 2)
+                    .forEach(sender -> throttle.admits(sender, 0, 0));
+            IntStream.range(0, 20).forEach(account -> throttle.admits("busy/" + account, 0, 0));
+        }
+
+        assertThat(throttle.admits("busy/new", 98, 0)).isTrue();
+        assertThat(throttle.admits("busy/newer", 102, 0)).isFalse();
+        assertThat(throttle.admits("ann", 102, 0)).isFalse();
+        assertThat(throttle.admits("quiet/0", 1_000, 0)).isTrue();
+    }
+
+    @Test
     void theWindowNarrowsAsTheLeaderShedsAndWidensAsItTakes() {
         throttle.shed(100, 0);
         throttle.shed(100, 0);

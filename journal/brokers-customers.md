@@ -1,0 +1,72 @@
+# Two million customers in a shard's positions
+
+## The problem
+
+In 0.6.0 an order's `account` was only a label. Tried as a broker would, under one trader, customer A bought 100 YES, and C "closed" 40 that it had never held. A's own close then got 422.
+A trader for each customer was no way out. The desk stops at 200,000 traders and cannot delete one. With 100,000, changing one trader's limit took 250 ms in place of 11, and the statement took 163 s.
+Resolving a contract also told no program what it had paid.
+
+Keying positions by `broker/account` gives the right answers. The rest of the work was that five things visited every holder in one turn of the shard's thread: a takeover's copy of the ledger, a snapshot's freeze,
+a retirement, freeing a name, and the checks before a retirement or a new symbol.
+
+## Options
+
+Only the chosen ones were built, so the others have no measurements.
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| Where customers' rows live | An immutable B-tree (`NameTree`), by holder and then by contract. A copy is one reference, and a leader's two ledgers share it when a result is adopted. | The traders' hash map, which is copied for each snapshot and has no order for a cursor. Pages that are copied on write, like `OrderSlots`: they need a second index by name, and each ledger keeps its own. `SortedRows`, where each edit copies the list of all blocks. |
+| Where traders' rows live | Where they were | The same tree. It would be one mechanism less, but each change of every ordinary order would copy a path. |
+| Paying, retiring and forgetting a contract's customers | A `Sweep` in the ledger, with a slice in the desk's own entry and the rest in logged commands. A small contract is done when `admin resolve` returns. | Retiring lazily, on reading. A broker's total would then need running sums for each broker and contract, and a freed name would still need a walk. |
+| What a customer has been paid | It follows from the sweep: customers up to its place are at the new results, and the others at the old. A trade adds its own row at whichever applies. | The size and payout last settled, in each position's row. Every row would carry it, and each sweep would rewrite them all. |
+| A changed result | Two rows: the old one negated, and the new one | One row with the difference in payout. Then either `cash` is not `size` × `payout`, or sizes do not add up. |
+| Where settlements are kept | In the ledger, as pages of bytes, counted with the positions and dropped after `retentionDays` | The archive, as [format 7](format-7.md) had planned. Its copying, repair and rewinding are all by orders' versions. A row is about a tenth of its position, which stays longer anyway. |
+| A cursor after a restore | It has a hash of all earlier rows. The same rows made again keep it valid, and other rows get 409. | Numbering rows from the time, as versions are. A restored shard would then pay the same result again under new ids, with no warning. |
+| A broker's statement | Stakes and orders are read once each, turned into short notes, and sorted by account in a temporary file | A `Statement` for each account in memory, or one pass over the orders for each range of accounts |
+| Checks on all of a contract's customers | The contract's running totals, and its customers' last fill on each venue | A walk in slices, which would make each check asynchronous and could still race with fills |
+| A change of role | All shards check, and then all hold the trader's orders and check again | One round that holds. A refusal by one shard would stop a working trader on the others for the life of the edit. |
+| A broker in a flood | It counts as the traders' average sender, at most | Counting each customer as a trader. Fresh accounts would then never be refused. |
+
+## Measurements
+
+`CustomersBenchmark 2000000 500000` puts all customers in one ledger, and counts its thread's CPU. This is one run, on JDK 17 with the serial collector.
+
+| | |
+|---|---|
+| Heap | 456 MB, which the ledger counts as 465 |
+| A takeover's copy, and a snapshot's freeze | 13 and 11 ms, each the first call of cold code |
+| Encoding the snapshot, on a worker | 2.9 s for 137 MB |
+| Paying 500,000 | 501 turns of 2.5 ms. The longest took 52 ms. |
+| Retiring them | 4,001 turns of 1.3 ms. The longest took 31 ms. |
+| Freeing the name | 2,001 turns of 1.0 ms. The longest took 11 ms. |
+
+On real processes, `crossvenue up --router-heap 6g` ran three routers, three shards and one still, instant venue. One broker bought for two million accounts through `/v1/batch`, a quarter of them in one contract and the rest in 299 others.
+The first two million orders took 268 s, and none was refused. The big contract's book ran dry halfway, so 250,500 more were sent. A second trader sent an order about every 11 ms, and timed each acknowledgement.
+The machine was a poor clock: 12 cores, shared with builds and simulations, at a load average of 32 to 49.
+
+| The aim | Measured | |
+|---|---|---|
+| A takeover pauses orders for under 500 ms | The slowest took 165 ms, in one kill. | Met |
+| Paying 500,000 holds no order for 50 ms | 8 of 1,167 took longer, and the slowest 109 ms. In a quiet run just before, 1 of 1,367 did. | Not shown |
+| Nor does a snapshot | None fell in a timed run. While the accounts were loaded, one router's young collections took 48 ms at the median and up to 165. | Not shown |
+| One account's positions in 10 ms | 5.5 ms at the median, and 15.7 at p99 | Met only at the median |
+| The statement in a minute | 90 s at first, and 63 and 66 s once each page was fetched while the last was added | Missed |
+
+The statement's sums matched what had been bought in every run. What the overlap gains by itself is not known: a run without it and without the second trader had read all stakes in 12 s and all orders in 25 s more, so the machine's load matters as much.
+Samples of the stacks showed the orders' share in RocksDB's `get`, one for each order of the broker. Reading the archive in sequence is the next thing to try. All of this needs measuring again on a quiet machine.
+
+## What it costs elsewhere
+
+- A customer's retired total goes into its broker's. One account's is known only until the names are freed.
+- A [pick](desk-does-not-fork.md) can put back the freed positions of at most 5,000 customers for each revision, since they are copied in one turn. Past that the shard says that its positions are in doubt, as it does for any that it no longer keeps.
+- A pick, and a shard that hears of a contract's result, retirement and freed name all at once, finish their sweeps in one turn. Both follow only a restore.
+- A sum of the desk's positions by trader still reads every position, on a worker.
+- The first reduce-only order after a takeover still visits its trader's open orders, which for a broker can be many.
+- `OrderCostsTest` passed with its budgets unchanged. A trader's fill gains one look-up of its contract's results.
+
+## Checks
+
+`CustomersTest` gives each of 3,000 customers a twin who is an ordinary trader. Results change, fills are busted, and the ledger is restored or copied in the middle of sweeps. Each pair must end with the same settlements, totals and statement.
+Its first version failed by itself: its span began in the very microsecond of one twin's trade.
+
+The campaign makes every trader a broker in a fifth of its seeds. The audit now adds up each position's settlements in every simulated run. Seeds 710001 to 710036, all with 200 accounts, were clean.
