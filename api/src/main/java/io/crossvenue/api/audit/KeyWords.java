@@ -2,6 +2,7 @@ package io.crossvenue.api.audit;
 
 import io.crossvenue.config.Keys;
 import io.crossvenue.core.desk.Desk;
+import io.crossvenue.core.desk.Trader;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -86,15 +87,19 @@ final class KeyWords {
         if (other.equals(desk)) {
             return;
         }
+        if (desksInHashStarts.add(other)) {
+            // The last desk's keys are there already, and most changes leave all but one trader alone.
+            other.compareRows(desk, (old, now) -> {
+                if (now instanceof Trader trader) {
+                    trader.keyHashes().stream()
+                            .filter(hash -> hash.length() >= HASH_START_DIGITS
+                                    && hash.chars().allMatch(HexFormat::isHexDigit))
+                            .forEach(hash -> hashStarts.set(HexFormat.fromHexDigits(hash, 0, HASH_START_DIGITS)));
+                }
+            });
+        }
         desk = other;
         Arrays.fill(harmless, 0);
-        if (desksInHashStarts.add(desk)) {
-            desk.traders().stream()
-                    .flatMap(trader -> trader.keyHashes().stream())
-                    .filter(hash ->
-                            hash.length() >= HASH_START_DIGITS && hash.chars().allMatch(HexFormat::isHexDigit))
-                    .forEach(hash -> hashStarts.set(HexFormat.fromHexDigits(hash, 0, HASH_START_DIGITS)));
-        }
     }
 
     private void searchUnlessHarmless(String word, int start, BitSet keys) {
