@@ -28,6 +28,8 @@ public final class EvenPass {
     }
 
     /**
+     * Takes the first step now, and runs {@code next} after the last.
+     *
      * @param steps about how many will follow the first; with 0 the pass is not spread
      * @param step returns whether there is more to do
      * @param everyNs from the start of this pass to {@code next}, if the thread keeps up; at least a second
