@@ -51,6 +51,7 @@ A wait counts when a session gave no reply at all for longer than its usual roun
 They count once they end, so a venue that hangs costs one second's figure.
 
 Only a leader has this figure. So the cure is a trial: the lead moves, and the old leader keeps its figure for five minutes, and twice as long each later time. If the venues are slow for everyone, the lead goes round once and rests.
+At first it could still move back, when a leader had a few seconds that were worse by chance than the other's figure. Late replies now never move it to a router that had them too.
 
 **The first version took the median of the venues, and saw nothing.** On real TCP the stalls are long and rare: in most seconds one or two venues of six had one, of 15 to 400 ms for the mean message, and the rest none. With no fault, 20 seconds had one small stall in all.
 The figure is now the worst venue's, without the one that has been late most often. So one sick venue moves nothing, and two at once cost a trial.

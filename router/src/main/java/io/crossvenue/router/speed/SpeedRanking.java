@@ -71,12 +71,13 @@ public final class SpeedRanking {
         }
         SpeedMessage.Figures ownFigures = Objects.requireNonNull(latest.get(router));
         SpeedMessage.Figures theirFigures = Objects.requireNonNull(latest.get(other));
-        long venuesNs =
-                fartherFromVenuesNs(ownFigures, theirFigures) + ownFigures.replyWaitNs() - theirFigures.replyWaitNs();
-        long marginNs = Math.max(WORTH_A_MOVE_NS, (theirs.getAsLong() + theirFigures.replyWaitNs()) / 2);
+        // Replies that were late for the other router too are the venues' doing, and their figures differ only by chance.
+        long repliesNs = ownFigures.replyWaitNs() - theirFigures.replyWaitNs();
+        long venuesNs = fartherFromVenuesNs(ownFigures, theirFigures)
+                + (theirFigures.replyWaitNs() < WORTH_A_MOVE_NS ? repliesNs : Math.min(0, repliesNs));
         long savingNs = own.getAsLong() - theirs.getAsLong() + venuesNs;
         int bits = savingNs >= COUNTS_TWICE_NS ? 0b11 : 0b01;
-        if (savingNs >= marginNs
+        if (savingNs >= Math.max(WORTH_A_MOVE_NS, theirs.getAsLong() / 2)
                 && 2 * Integer.bitCount(outrun.merge(List.of(router, other), bits, (seconds, now) -> seconds | now))
                         >= SECONDS_KEPT) {
             slow.put(
