@@ -95,3 +95,13 @@ Of the first column, the election takes 5 to 13 ms, and the rest is the silence 
 
 With no CPU cost at all, the simulator ends the gap's orders 10 to 55 ms after the term begins, because they wait for the farthest venue's logon. Real routers need about 125.
 So what is left is the cost of an ordinary order, with a flat profile.
+
+## A restart of all
+**`outage`'s target of 9 s was not timed again, and is probably missed.** In a profile of one restart on twelve noisy cores, the shard's thread spent 0.3 s opening the archive, 0.5 s on the snapshot and 1.1 s on the replay.
+The optimiser was busy throughout the backlog, and 10% of the leader's time was still interpreted.
+
+| Design | Outcome |
+|---|---|
+| The standby skips the replay | Kept. It was 0.2 s of that replay. |
+| The rehearsal goes on during the replay, to warm the leader's code | Not kept. Over four restarts at 300 orders a second, the first acknowledgement came after 6.7 to 8.8 s, against 6.2 to 7.0. The host withheld 71 s against 9, so this shows only that there was no large gain. |
+| More compiler threads where a router has eight cores or more | Not run. It needs a quiet machine with cores to spare. |

@@ -13,3 +13,5 @@ So while the replacement copies and another router is down, finished orders stay
 **What else changed.** After a reboot of all with every archive lost, there is now a leader, which takes cancels. Its refusal of new orders first told the operator to waive a venue, and now names the archive.
 
 **Test.** `FinishedOrdersTest.aReplacementVotesBeforeItHasTheFinishedOrdersAndLeadsOnlyAfterwards`. The survivor leads within 150 ms of the leader's death. Without the fix nobody does.
+In one run on real processes with 836,000 orders, the replacement voted 3.8 s after its process began, and was ready at 11.4 s. The leader was killed in between, and no order was taken for 0.6 s.
+The copy is still held to 40 MB a second.
