@@ -60,7 +60,17 @@ The three routers of one cluster each had their own options, on 12 crowded Xeon 
 |---|--:|--:|--:|--:|
 | 0.6.0's | 94 | 2,423 | 22 | 74 |
 | Survivors are old at once | 73 | 1,795 | 21 | 71 |
-| **That, with a young generation of at least 512 MB** | 24 | 677 | 28 | 71 |
+| That, with a young generation of at least 512 MB | 24 | 677 | 28 | 71 |
+
+**512 MB was adopted, and then halved.** While a large book is placed, a sixth of all that is allocated survives, and a pause grows with the young generation.
+In a `standing-book` run, two followers had different options. The machine was so starved that each router got about one core, and the run fell behind and failed its audit with 33,857 orders not ended. So only the ratios mean anything.
+
+| Until 830 MB was live | Pauses | In all, ms | Median | Longest |
+|---|--:|--:|--:|--:|
+| 0.6.0's options | 65 | 6,618 | 93 | 204 |
+| At least 512 MB, and survivors are old at once | 14 | 2,638 | 198 | 326 |
+
+Followers stand for election after 40 ms or more of silence, so pauses twice as long are a poor price. **The floor is 256 MB,** which is about what G1 chooses by itself until it misses its goal. That size was not measured apart.
 
 The floor is a size and not a share of the heap, since a quarter of a large heap would make long pauses. A heap of under 2 GB goes without it.
 
