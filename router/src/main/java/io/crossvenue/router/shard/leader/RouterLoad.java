@@ -37,6 +37,11 @@ public final class RouterLoad {
         loop.restBetweenTurns(turnBeganNs -> turnNs());
     }
 
+    /** The same for a front's loop, whose own load lengthens its turns. */
+    public void paceFront(Loop loop) {
+        loop.restBetweenTurns(new FrontRest(loop::nowNs, this::turnNs, this::cycleNs));
+    }
+
     long cycleNs() {
         return cycleNs;
     }
