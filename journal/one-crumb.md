@@ -27,3 +27,13 @@ We had not expected crumbs to matter to fills. They seem to have kept large orde
 - The wait for refills is half a second for the worth of six usual orders, where it was seven. That is 1.36 times as long.
 
 **The cost:** a sale of 128 at a limit that admits only bites of 4 now fills 4.
+
+## Results
+Twelve fresh seeds of `desk-peak` were simulated with one router, 20,000 updates a second, 25 timed seconds and a burst of 250 orders. Changes are paired, ± a standard error, and every audit was clean.
+
+| | p99, ms | p99.9 | `fillShare`, % | Surplus, cents | Children an order | Messages an order |
+|---|--:|--:|--:|--:|--:|--:|
+| 0.6.0 | 74.5 | 520 | 93.05 | 2.413 | 3.05 | 4.06 |
+| Change | -6.1 ± 0.9 | +17 ± 17 | +0.05 ± 0.15 | +0.003 ± 0.007 | -1.03 | -1.26 |
+
+The change includes [the rules for crowds](sure-size-in-crowds.md), which had landed first. [The rest of the work on the peak](shorter-peak.md) followed.
