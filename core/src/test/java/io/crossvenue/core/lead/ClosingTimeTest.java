@@ -14,6 +14,7 @@ import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.TimeInForce;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -28,6 +29,22 @@ class ClosingTimeTest {
         shard.newLeader();
         shard.a.answers(ChildState.WORKING, 0);
         shard.waitMillis(30_040);
+        assertThat(shard.order(order).stop()).isNull();
+
+        shard.waitMillis(20);
+
+        assertEnded();
+    }
+
+    @Test
+    void soItDoesOnADeskTooLargeForANewLeaderToCompareItsListingsAtOnce() {
+        shard.change(new DeskChange.PutContracts(IntStream.range(0, 1_500)
+                .mapToObj(number -> new Contract("D" + number, "", List.of()))
+                .toList()));
+        closeIn(1_550);
+        shard.newLeader();
+        shard.a.answers(ChildState.WORKING, 0);
+        shard.waitMillis(1_540);
         assertThat(shard.order(order).stop()).isNull();
 
         shard.waitMillis(20);
