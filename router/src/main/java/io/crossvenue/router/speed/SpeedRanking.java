@@ -71,7 +71,7 @@ public final class SpeedRanking {
         }
         SpeedMessage.Figures ownFigures = Objects.requireNonNull(latest.get(router));
         SpeedMessage.Figures theirFigures = Objects.requireNonNull(latest.get(other));
-        // Replies that were late for the other router too are the venues' doing, and their figures differ only by chance.
+        // If replies were late for the other router too, the venues are to blame.
         long repliesNs = ownFigures.replyWaitNs() - theirFigures.replyWaitNs();
         long venuesNs = fartherFromVenuesNs(ownFigures, theirFigures)
                 + (theirFigures.replyWaitNs() < WORTH_A_MOVE_NS ? repliesNs : Math.min(0, repliesNs));
