@@ -144,7 +144,8 @@ class DeskCommandsTest {
         assertThat(terminal.refused("admin contract KEEP --off birch --off cedar"))
                 .contains("the last symbol of KEEP");
         assertThat(terminal.json("admin contract KEEP --everywhere").toString())
-                .startsWith("{\"name\":\"KEEP\",\"title\":\"Hail\",\"state\":\"open\",\"listings\":[],\"warnings\":");
+                .startsWith(
+                        "{\"name\":\"KEEP\",\"title\":\"Hail\",\"state\":\"open\",\"shard\":0,\"listings\":[],\"warnings\":");
 
         terminal.ok("admin trader olga --role operator");
         assertThat(terminal.json("admin trader olga").path("role").asText()).isEqualTo("operator");

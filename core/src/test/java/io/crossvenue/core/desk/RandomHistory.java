@@ -83,7 +83,7 @@ final class RandomHistory {
             case 6 -> new DeskChange.RevokeKey(trader, "");
             case 7 -> {
                 boolean ofDesk = random.nextBoolean();
-                long figure = 1 + random.nextInt(99);
+                long figure = 1L + random.nextInt(99);
                 Trader known = desk.trader(trader);
                 yield desk.revision() % 3 == 0 && known != null
                         ? new DeskChange.CountLosses(List.of(new LossCount.Step(

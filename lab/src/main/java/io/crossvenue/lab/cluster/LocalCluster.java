@@ -295,15 +295,17 @@ public final class LocalCluster implements AutoCloseable {
                 url(0) + PLACEMENT,
                 operatorKey(),
                 Map.of("shards", Map.of("total", total, "reserved", reserved)));
-        poll(
-                        START_WITHIN,
-                        () -> Optional.of(calls.call("GET", url(0) + PLACEMENT, operatorKey(), null))
-                                .filter(placement -> placement
-                                        .path("shards")
-                                        .path(total - 1)
-                                        .path("open")
-                                        .asBoolean()))
-                .orElseThrow(() -> gaveUpOn("shard " + (total - 1) + " to open"));
+        Optional<JsonNode> open = poll(
+                START_WITHIN,
+                () -> Optional.of(calls.call("GET", url(0) + PLACEMENT, operatorKey(), null))
+                        .filter(placement -> placement
+                                .path("shards")
+                                .path(total - 1)
+                                .path("open")
+                                .asBoolean()));
+        if (open.isEmpty()) {
+            throw gaveUpOn("shard " + (total - 1) + " to open");
+        }
     }
 
     private boolean allReady(List<JsonNode> statuses) {
