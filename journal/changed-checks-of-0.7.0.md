@@ -76,5 +76,13 @@ A third, who wrote neither, read the two that `e1c59e2e` changed.
 
 | Check | Verdict |
 |---|---|
-| `ApiDescription` repeats a call after an unexpected 504 | Weaker, and tightened in part. Any call could have answered 504 three times on a healthy cluster, in each test that uses it. Only `settleChild` is now repeated, and every other call is as strict as before. Demanding an election for that repeat was tried, and [failed on its first run](bugs/election-outlasts-a-settlement.md). So a settlement that always needed a repeat would still pass. Nobody else has checked this mend. |
+| `ApiDescription` repeats a call after an unexpected 504 | Weaker, and tightened in part. Any call could have answered 504 three times on a healthy cluster, in each test that uses it. Only `settleChild` is now repeated, and every other call is as strict as before. Demanding an election for that repeat was tried, and [failed on its first run](bugs/election-outlasts-a-settlement.md). So a settlement that always needed a repeat would still pass. |
 | `OrderCostsTest`: the rush's budgets | Weaker, and left so. Four rose by 6.5% to 10%. Children may now be 17% above the cheaper of the two worlds that were seen, and 5.5% above the dearer, so a real rise of 10% can hide behind a lucky draw. The old budgets failed a change that added no work to an order, so they were wrong too. `desk-peak` has the opposite fault: its budget for children is under 3% above one world's count. The mean of several worlds would mend both. It has not been built or timed. |
+
+A fourth, who wrote none of them, read the checks that brokers changed in `735b6971`, and the mend in `dc8970fc`.
+
+| Check | Verdict |
+|---|---|
+| `BadInputTest`'s refused role | Rightly replaced. `broker` is now a role, so the test sends `boss`, and still demands 400 and the whole list of roles. |
+| `DeskCsvTest`'s row for `broker` | Rightly deleted, but it was the only row that held a sheet's whole list of roles. The row for `boss` now does. |
+| `ApiDescription` repeats only `settleChild` | Stricter than what it replaced, and weaker than 0.6.0's for that one call. The last answer must still have the expected status and fit the description. The 504 is a true answer that says to repeat, so this stands. |

@@ -106,7 +106,7 @@ class DeskCsvTest {
             name~ann~~bob~ann               | line 5: ann is also on line 2
             name,orderSize~ann,5~Total,5    | line 3: this looks like a row of totals
             name,role~,trader               | line 2: name is missing
-            name,role~ann,boss              | line 2: role must be one of trader, operator
+            name,role~ann,boss              | line 2: role must be one of trader, operator, auditor, broker, not
             name,orderSize~ann,10,000       | line 2: cell 3 has no heading
             name;orderSize~ann;10.000       | line 2: orderSize '10.000' could be 10 or 10000
             name,orderSize~ann,1.5          | line 2: orderSize must be a whole number

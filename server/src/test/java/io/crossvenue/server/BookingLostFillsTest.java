@@ -93,6 +93,19 @@ class BookingLostFillsTest {
     }
 
     @Test
+    void aBrokersLostFillsGoToTheAccountThatIsNamed() throws IOException {
+        Path record = Files.writeString(
+                folder.resolve("alder.csv"), "t,id,execId,contract,side,price,size,fee\n" + KNOWN + LOST);
+
+        assertThat(router.reconcile(SPAN + " --account lost", record).err()).contains("--account needs --book");
+        router.reconcile(SPAN + " --book acme --account lost", record);
+
+        assertThat(booked()).isEqualTo(RIGHT);
+        assertThat(router.adjustments)
+                .allMatch(row -> row.path("account").asText().equals("lost"));
+    }
+
+    @Test
     void nothingIsBookedFromAnotherVenuesRecord() throws IOException {
         assertThat(book("birch", RECORD).out()).contains("has alder's child");
         assertThat(book("birch", KNOWN.replace("18960", "18950") + LOST).out()).contains("has alder's child");

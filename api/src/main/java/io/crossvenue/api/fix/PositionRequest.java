@@ -2,13 +2,16 @@ package io.crossvenue.api.fix;
 
 import io.crossvenue.api.fix.report.PositionReports;
 import io.crossvenue.api.fix.request.ApplicationRequest;
+import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.order.Holders;
+import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.position.Valuation;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 
 /** Answers one RequestForPositions. It reads all the positions first, since the acknowledgement says how many reports follow. */
 record PositionRequest(SessionContext sessionContext, ApplicationRequest.PositionList request, Runnable done) {
@@ -21,10 +24,23 @@ record PositionRequest(SessionContext sessionContext, ApplicationRequest.Positio
             refuse("PosReqType(724) must be 0, and SubscriptionRequestType(263) 0 (snapshot)");
         } else if (symbol != null && !desk.knowsContract(symbol)) {
             refuse(desk.whyNoContract(symbol));
-        } else if (desk.isBroker(sessionContext.trader().name()) && request.account() == null) {
-            refuse("a broker's request must name one customer in Account(1); GET /v1/positions lists them all");
         } else {
-            readAfter("", new ArrayList<>());
+            whyNoAccount(desk).ifPresentOrElse(this::refuse, () -> readAfter("", new ArrayList<>()));
+        }
+    }
+
+    /** A name that no customer can have must not read as one who holds nothing. */
+    private Optional<String> whyNoAccount(Desk desk) {
+        try {
+            if (desk.isBroker(sessionContext.trader().name())) {
+                Refusal.require(
+                        request.account() != null,
+                        "a broker's request must name one customer in Account(1); GET /v1/positions lists them all");
+                OrderKey.checkId("account", Objects.requireNonNull(request.account()));
+            }
+            return Optional.empty();
+        } catch (Refusal bad) {
+            return Optional.of(bad.detail());
         }
     }
 

@@ -122,7 +122,9 @@ final class HttpCall {
         // The decoder would drop it with all that follows, and a cancel would then select more.
         Refusal.require(!request.uri().contains("#"), "a # in a query must be written %23");
         try {
-            return new Query(routed().queryParams(), List.of(known));
+            Query query = new Query(routed().queryParams(), List.of(known));
+            Query.requireUtf8(request.query());
+            return query;
         } catch (HttpException e) {
             throw new Problem(RefusalCode.INVALID, "the query has a % that is not an escape");
         }

@@ -1,13 +1,19 @@
 package io.crossvenue.api.http;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.crossvenue.api.json.Words;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.router.front.Cursor;
 import io.vertx.core.MultiMap;
+import java.net.URLDecoder;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** A URL's parameters. A misspelt one is refused, since ignoring it would answer another question. */
 final class Query {
@@ -22,6 +28,17 @@ final class Query {
                     known.contains(name),
                     "unknown parameter " + Words.quoted(name) + "; the parameters are " + String.join(", ", known));
             Refusal.require(values.getAll(name).size() == 1, name + " is given more than once");
+        }
+    }
+
+    /** The decoder would make other text of anything else, and so name another account or id. */
+    static void requireUtf8(@Nullable String raw) {
+        if (raw != null) {
+            byte[] bytes = URLDecoder.decode(raw, ISO_8859_1).getBytes(ISO_8859_1);
+            Refusal.require(
+                    raw.chars().allMatch(c -> c < 0x80)
+                            && Arrays.equals(bytes, new String(bytes, UTF_8).getBytes(UTF_8)),
+                    "text outside ASCII in a query must be percent-encoded UTF-8");
         }
     }
 

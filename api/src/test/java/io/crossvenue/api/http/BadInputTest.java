@@ -180,6 +180,19 @@ class BadInputTest {
         }
     }
 
+    /** Each would be read as some other account, which has no positions and no orders to cancel. */
+    @ParameterizedTest
+    @CsvSource({"M%FCller,400", "Müller,400", "M%C3ller,400", "M%C3%BCller,200", "%EF%BF%BD,200"})
+    void aQueryMustBePercentEncodedUtf8(String account, int status) throws IOException {
+        try (Socket socket = SERVER.raw("GET /v1/admin/adjustments?account=" + account
+                + " HTTP/1.1\r\nHost: a\r\nConnection: close\r\nAuthorization: Bearer " + ScriptedFront.OPERATOR
+                + "\r\n\r\n")) {
+            assertThat(new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
+                    .startsWith("HTTP/1.1 " + status)
+                    .contains(status == 400 ? "percent-encoded UTF-8" : "adjustments");
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"Sec-WebSocket-Version: 13", "Sec-WebSocket-Version: 99\r\nSec-WebSocket-Key: a"})
     void aBadHandshakeHasACodeToo(String headers) throws IOException {

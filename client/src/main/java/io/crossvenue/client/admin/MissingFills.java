@@ -226,10 +226,12 @@ final class MissingFills implements Reconciliation.Mismatches {
     }
 
     /** In the venues' order of time, on which cost and realized profit depend. */
-    void book(String trader) throws IOException, InterruptedException {
+    void book(String trader, @Nullable String account) throws IOException, InterruptedException {
         for (FillPair pair : missing) {
             api.callAsOfNow(
-                    "POST", OperatorCommand.admin("adjustments"), wanted(pair).put("trader", trader));
+                    "POST",
+                    OperatorCommand.admin("adjustments"),
+                    wanted(pair).put("trader", trader).put("account", account));
             booked++;
         }
     }

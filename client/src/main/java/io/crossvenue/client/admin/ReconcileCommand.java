@@ -55,11 +55,16 @@ final class ReconcileCommand extends OperatorCommand {
     @Nullable
     String bookTo;
 
+    @Option(names = "--account", description = "With --book and a broker: the account that gets them all.")
+    @Nullable
+    String account;
+
     @Mixin
     TimeRange range;
 
     @Override
     protected void run(ApiClient api) throws IOException, InterruptedException {
+        Refusal.require(account == null || bookTo != null, "--account needs --book");
         Map<String, Path> records = records(api);
         Instant to = range.to == null ? api.now().minus(IN_FLIGHT) : range.to;
         Instant from = range.from;
@@ -131,7 +136,7 @@ final class ReconcileCommand extends OperatorCommand {
             out.section("Nothing is booked from these records", report.path("distrustedRecords"), "venue why");
             out.section("Not booked", report.path("notBooked"), "venue child=childId execId why adjustmentId");
         });
-        missing.book(trader);
+        missing.book(trader, account);
     }
 
     private Map<String, Path> records(ApiClient api) throws IOException, InterruptedException {

@@ -52,10 +52,7 @@ public final class Settlements {
                 }
             }
             if (!known) {
-                throw new Refusal(
-                        Refusal.Kind.CONFLICT,
-                        "after is another cluster's, or from before a restore that has changed the settlements."
-                                + " Read them all again, and compare each position's sum with what you have paid");
+                throw otherHistory();
             }
             return new Run(rows, at, end);
         }
@@ -79,6 +76,14 @@ public final class Settlements {
                 newest.raw(page.bytes(), 0, page.bytes().length);
             }
         }
+    }
+
+    /** For a cursor that does not lead on in this cluster's rows. */
+    public static Refusal otherHistory() {
+        return new Refusal(
+                Refusal.Kind.CONFLICT,
+                "after is another cluster's, or from before a restore that has changed the settlements."
+                        + " Read them all again, and compare each position's sum with what you have paid");
     }
 
     SettlementMark end() {

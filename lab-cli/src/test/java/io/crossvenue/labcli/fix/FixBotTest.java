@@ -135,6 +135,19 @@ class FixBotTest {
             engine.expect("35=AP|710=one|55=C9|704=30.00|1=0042|581=1");
             engine.send(request + "|710=other|1=42");
             engine.expect("35=AO|710=other|727=0");
+            engine.send(request + "|710=long|1=" + "x".repeat(65));
+            engine.expect("35=AO|710=long|728=99|58=account must have 1 to 64 characters");
+
+            engine.send(buy + "|11=second|1=42");
+            engine.expect("11=second|150=F|14=30|1=42");
+            engine.send("35=AD|568=one|569=0|1=0042");
+            engine.expect("35=AQ|568=one|748=1");
+            engine.send("35=AD|568=all|569=0");
+            engine.expect("35=AQ|568=all|748=2");
+            engine.send("35=AF|584=one|585=7|1=42");
+            engine.expect("584=one|11=second|912=Y");
+            engine.send("35=AF|584=none|585=7|1=stranger");
+            engine.expect("584=none|911=0");
             assertThat(engine.complaints).isEmpty();
         }
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Adjustment;
+import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Payout;
 import io.crossvenue.core.desk.Role;
@@ -12,6 +13,7 @@ import io.crossvenue.core.position.Settlement;
 import io.crossvenue.core.position.SettlementMark;
 import io.crossvenue.core.position.Settlements;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -81,6 +83,45 @@ class BrokerTest {
             at = run.through();
         }
         assertThat(rows).hasSize(customers).extracting(Settlement::holder).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void aCursorFromBeforeAShardWasAddedIsRefusedOnceThatShardHasDroppedRows() {
+        Routers brief = Routers.keepingOrdersFor(1, 10_000);
+        brief.ask(front -> front.change("ops", new DeskChange.PutTraders(List.of(Routers.ANN.with(Role.BROKER)))));
+        List<SettlementMark> cursor = List.of(SettlementMark.START);
+        brief.addShard(true);
+        List<Adjustment> held = IntStream.range(0, 600)
+                .mapToObj(n ->
+                        new Adjustment("a" + n, "ann", "NEW", "alder", 100, 5_000, 0, "", "ops", 0, false, "c" + n))
+                .toList();
+        for (DeskChange change : List.of(
+                new DeskChange.PutContracts(List.of(new Contract("NEW", "", List.of()).onShard(1))),
+                new DeskChange.Adjust(held),
+                new DeskChange.Resolve(List.of(new Payout("NEW", "", 100, false, 0))))) {
+            brief.ask(front -> front.change("ops", change));
+        }
+        brief.runFor(1_000);
+        Settlements.Run added = brief.ask(front -> front.settlementsAt(cursor)).get(1);
+        assertThat(added.through()).isEqualTo(SettlementMark.START);
+        assertThat(added.end().number()).isEqualTo(600);
+
+        brief.runFor(15_000);
+
+        assertThat(brief.refused(brief.send(front -> front.settlementsAt(cursor)))
+                        .detail())
+                .contains("no longer kept");
+    }
+
+    /** A restore can forget an added shard. */
+    @Test
+    void aCursorWithAShardThatTheClusterLacksIsAConflict() {
+        List<SettlementMark> cursor = Collections.nCopies(3, SettlementMark.START);
+
+        Refusal refusal = routers.refused(routers.send(front -> front.settlementsAt(cursor)));
+
+        assertThat(refusal.kind()).isEqualTo(Refusal.Kind.CONFLICT);
+        assertThat(refusal.detail()).contains("Read them all again");
     }
 
     private SettlementMark end(int shard) {

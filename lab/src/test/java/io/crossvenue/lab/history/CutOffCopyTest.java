@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.crossvenue.core.desk.Adjustment;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Finality;
+import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.desk.OwnRows;
 import io.crossvenue.core.desk.Payout;
 import io.crossvenue.core.desk.Retired;
@@ -84,6 +85,10 @@ class CutOffCopyTest {
         dropACopyThatEndedTheContract();
 
         assertThatThrownBy(this::books).hasMessageContainingAll("C0", "admin reopen --positions-checked");
+        assertThatThrownBy(() -> routers.ask(front -> front.settlementsAt(List.of())))
+                .hasMessageContaining("admin reopen --positions-checked");
+        change(new DeskChange.SetKill(Kill.DESK, false));
+        assertThatThrownBy(() -> routers.rest("early")).hasMessageContaining("admin reopen --positions-checked");
 
         change(new DeskChange.Adjust(List.of(adjustment("back", 800, 10_000))));
         routers.ask(front -> front.positionsChecked("operator", Timing.NONE));
@@ -91,6 +96,7 @@ class CutOffCopyTest {
         Valuation row = books().rows().get(0);
         assertThat(row.size()).isEqualTo(Sizes.of(801));
         assertThat(row.cashMicros() + books().retired().cashMicros()).isEqualTo(-200_250_000);
+        routers.rest("afterwards");
     }
 
     /** The picked copy has bought one more. */

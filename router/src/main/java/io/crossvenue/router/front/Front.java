@@ -237,7 +237,7 @@ public interface Front {
     CompletableFuture<CustomerStakes> customerStakes(int shard, String broker, String afterAccount, long sinceMicros);
 
     /**
-     * For each shard, a run with no rows that ends at its place, or before its oldest row if it is given none. It fails unless
+     * For each shard, a run with no rows that ends at its place, or before its oldest row if no shard is given one. It fails unless
      * every shard can go on from there.
      */
     CompletableFuture<List<Settlements.Run>> settlementsAt(List<SettlementMark> places);

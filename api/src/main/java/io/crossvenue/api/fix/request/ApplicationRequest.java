@@ -123,12 +123,14 @@ public sealed interface ApplicationRequest {
      * Narrows a list of orders.
      *
      * @param side 0 for both
+     * @param account it narrows only a broker's orders, since other engines may put theirs on every message
      */
     record Filter(
             @Nullable String symbol,
             char side,
             @Nullable String orderId,
-            @Nullable String clOrdId) {
+            @Nullable String clOrdId,
+            @Nullable String account) {
         /** FIX's Symbol for a message about no instrument. */
         public static final String NO_SYMBOL = "[N/A]";
 
@@ -138,12 +140,16 @@ public sealed interface ApplicationRequest {
                     NO_SYMBOL.equals(symbol) ? null : symbol,
                     message.has(Tag.SIDE) ? message.oneOf(Tag.SIDE, Codes.SIDES) : 0,
                     message.optionalText(Tag.ORDER_ID),
-                    message.optionalText(Tag.CL_ORD_ID));
+                    message.optionalText(Tag.CL_ORD_ID),
+                    message.optionalText(Tag.ACCOUNT));
         }
 
         public boolean wants(Order order) {
             return (symbol == null || symbol.equals(order.key().contract()))
                     && (side == 0 || side == Codes.of(order.terms().side()))
+                    && (account == null
+                            || !order.forCustomer()
+                            || account.equals(order.terms().options().account()))
                     && (orderId == null || orderId.equals(order.id()))
                     && (clOrdId == null
                             || clOrdId.equals(order.timeline().cancelId())
