@@ -4,7 +4,7 @@
 
 After [the leader was given less work](timings-after-less-work.md), its thread was still 97% busy in `big-night`'s first rush. The aim was to halve its cost for an order, since twice the load leaves about 110 µs.
 
-**That aim was missed.** The cost is spread too thinly for any one cut to matter. What could be removed was the stalls, which a full thread takes long to make up.
+**That aim was missed.** The cost is spread too thinly for any one cut to matter. Two kinds of stall were shortened, but the runs do not show that this lowered the tail. A shard of its own for the hot contract did.
 
 ## Where the thread's time goes
 
@@ -25,7 +25,7 @@ This is one real router with C0 alone, at 1,900 orders a second, of which 88% bo
 The rest is FIX, gateways, feeds, admission and Raft. No Java method of ours has over 1.2% to itself. The thread allocated 54 KB for an order, and the audit trail's 66.
 A profile with three routers looked the same. With 10,000 contracts, the passes over them added 2.6%.
 
-**So a plan that cost nothing would save 7%, and no deciding at all a quarter.** Half the cost cannot be had on one thread. Twice the load needs the log and the sockets on threads of their own.
+**So a plan that cost nothing would save 7%, and no deciding at all a quarter.** Half the cost cannot be had on one thread. What is left to try is threads of their own for the log and the sockets.
 
 ## What was changed
 
@@ -34,6 +34,25 @@ A profile with three routers looked the same. With 10,000 contracts, the passes 
 | [A crowd is served before a later order is planned](bugs/crowd-blocked-by-its-oldest.md), in one pass | Plans for an order fell from 2.08 to 1.90 in the simulated rush. |
 | A crowd's queue is in arrays, not trees. Commands are counted once for each entry, and a few streams became loops. | Some 2 to 3% of the samples were in what this replaced. It was not timed. Two rushes kept their fingerprints. |
 | `EvenPass` spreads the passes over the contracts across a second | By the profile, a pass over 10,000 contracts took about 30 ms, at a quarter to a half of the thread. It costs as much now, but evenly. |
+| The collector has as many threads as the JVM chooses, and not four | With nine, the median pause in the runs below fell from 18 ms to 13. |
+
+## Timed
+
+These runs are of `big-night` up to 17 s, so with its first rush and without the leader's death, on 32 EPYC cores. **They were not audited.** "Before" is `b4903afd` without `EvenPass`.
+"After" has it, the collector's threads and `-XX:TypeProfileMajorReceiverPercent=35`. No order was refused in any. Times are ms to done.
+
+| Seed | Run | p99 of the first 16 s | The rush's p50 / p90 / p99 | Hot leader busy, % | Withheld, s |
+|---|---|--:|--:|--:|--:|
+| 670201 | Before | 96 | 30 / 62 / 107 | 98 | 13 |
+| | After | 137 | 41 / 91 / 157 | 99 | 7 |
+| 670202 | Before | 108 | 38 / 75 / 125 | 99 | 21 |
+| | After | 90 | 30 / 59 / 100 | 98 | 9 |
+| 670201 | After, with `cluster.ownShards=[C0]` | **82** | 24 / 49 / 88 | 94 | 2 |
+| 670203 | The same, with the rates of orders, feeds, rivals and readers doubled, and the burst | **286** | 42 / 210 / 348 | 96 | 2 |
+
+- **The two pairs disagree,** so they show no gain in the tail.
+- On a shard of its own, the rush was within 10 ms of the simulated one, though the thread was hardly less busy. A thread with room spends it on smaller turns.
+- At twice the load, C0's leader fell up to 320 ms behind and caught up within the rush. Another shard's leader was 95% busy too, so that load wants a fourth shared shard.
 
 ## What failed
 
@@ -47,6 +66,8 @@ These are unaudited runs of `big-night` through its first rush, on 32 EPYC cores
 | Four compilers, and methods offered to them eight times as often | 131 | 118 |
 
 The same runs showed what does stop the thread: **each router's collector paused for 18 to 33 ms, about every 1.4 s.**
+
+`-XX:TypeProfileMajorReceiverPercent=35` lets the optimiser inline calls on lists of several classes, whose dispatch is 4.7% of the thread. It saved about 4% of the simulator's CPU in three pairs of JVMs, which is about what two like JVMs differed by. The real runs above did not confirm it, so it is not set.
 
 Not built, since each would save about 1% or less: joining the reads of the archive for one order's late reports, keeping a digest for orders' tags, and sparing a survey its `OrderWork`.
 
