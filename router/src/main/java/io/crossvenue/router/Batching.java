@@ -6,7 +6,7 @@ package io.crossvenue.router;
  * router holds, and grows in proportion to its longest at {@code busyPerSec}.
  *
  * @param cycleMaxNs the least time between two log entries of a shard, unless the second cancels something
- * @param turnsInCycle how often in a cycle the fronts, the feeds and a leader that awaits no commit read their input
+ * @param turnsInCycle how often in a cycle the feeds, a leader that awaits no commit, and a front that has little to do read their input
  * @param endHoldMaxNs how long an order's end waits to share an entry with a new child. That is worth it only if
  *     one comes soon, so there is no hold below a sixth of {@code quietPerSec}, and it grows with the rate to this at that.
  */
