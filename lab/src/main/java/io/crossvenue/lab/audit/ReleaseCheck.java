@@ -4,8 +4,10 @@ import io.crossvenue.lab.audit.BestPrices.Side;
 import io.crossvenue.lab.audit.Parent.Child;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -17,6 +19,10 @@ final class ReleaseCheck {
     private static final long STALL_MICROS = 2_000_000;
     /** A leader's clock follows the others' by readings, which take a trip. */
     private static final long CLOCK_READING_MICROS = 5_000;
+
+    /** The ids of one order's children end in their numbers. */
+    private static final Comparator<String> OLDEST_FIRST =
+            Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder());
 
     private final RunFacts run;
     private final Violations violations;
@@ -88,20 +94,25 @@ final class ReleaseCheck {
         }
     }
 
-    /** A child holds its whole size beside all that filled before it was read, unless it came too late to be taken. */
+    /** A child holds its whole size beside all that filled before it was read. */
     private void keepsToItsSlices(Parent parent, Line submit) {
         List<Line> steps = new ArrayList<>();
-        parent.children.stream()
-                .filter(child -> child.done == null || !child.done.status.matches("rejected|lost"))
-                .forEach(child -> steps.add(child.order));
+        Set<String> untaken = new HashSet<>();
+        for (Child child : parent.children) {
+            steps.add(child.order);
+            if (child.done != null && child.done.status.matches("rejected|lost")) {
+                untaken.add(child.order.id);
+            }
+        }
         steps.addAll(parent.fills());
         steps.sort(Comparator.comparingLong(line -> line.t));
         long firstChildAt = parent.children.get(0).order.t;
         long beganBy = submit.stopPrice == 0 ? Math.min(firstChildAt, submit.ackedAt) : firstChildAt;
         long filled = 0;
         for (Line step : steps) {
-            long used = filled + step.size;
-            filled = step.kind == Line.Kind.FILL ? used : filled;
+            boolean fills = step.kind == Line.Kind.FILL;
+            long used = step.size + (!fills && untaken.contains(step.id) ? filledByElders(parent, step) : filled);
+            filled = fills ? used : filled;
             long due = mostDue(submit, beganBy, step.t);
             if (used > due && !run.outages.clocksInDoubtBy(step.t)) {
                 violations.add(
@@ -111,6 +122,14 @@ final class ReleaseCheck {
                 return;
             }
         }
+    }
+
+    /** A child that its venue did not take may have come so late that its size had rightly gone to younger ones. */
+    private static long filledByElders(Parent parent, Line child) {
+        return parent.fills().stream()
+                .filter(fill -> fill.t <= child.t && OLDEST_FIRST.compare(fill.id, child.id) < 0)
+                .mapToLong(fill -> fill.size)
+                .sum();
     }
 
     /** The slices began between the submit and that time. For each number of slices that this allows, the earliest start releases the most. */

@@ -52,6 +52,18 @@ class ReleaseCheckTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"W-1, 25, false", "W-1, 26, true", "W-3, 1, true"})
+    void aRejectedChildCountsBesideTheFillsOfOlderOnes(String rejected, long size, boolean broken) {
+        RunRecords run = order("'sliceMs':3000")
+                .child(1_500, "alder", "W-2", 25)
+                .fill(1_501, "alder", "W-2", 25, "0.50", "0")
+                .child(2_000, "birch", rejected, size)
+                .done(2_000, "birch", rejected, "rejected");
+
+        assertThat(kinds(run)).isEqualTo(broken ? List.of("slice-early") : List.of());
+    }
+
+    @ParameterizedTest
     @CsvSource({"4000, 10, false", "6000, 10, true", "6000, 0, false"})
     void aStopWaitsWhileAnyVenueHasAnotherFirmsOfferShortOfIt(long birchUntilMs, long others, boolean broken) {
         RunRecords run = order("'stopPrice':'0.52'").child(5_000, "alder", "W-1", 100);
