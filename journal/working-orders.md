@@ -35,7 +35,7 @@ A trigger cannot be undone, so each doubt holds it back:
 
 A killed venue's prices still count, because the stop is about the market and not about where the desk may trade.
 
-**A closing stop beside a close at a profit** was nearly missed. The stop reserves nothing, so the other close holds the whole position, and the stop would have ended as `nothing-to-close` just when it was needed. A triggered stop now makes other closes give way, as an ordinary order does.
+**A closing stop beside a close at a profit** was nearly missed. The stop reserves nothing, so the other close holds the whole position, and the stop would have ended as `nothing-to-close` just when it was needed. A triggered stop now makes other closes give way, as an ordinary order does. [Three cases were still missed](bugs/closing-stops-beside-other-closes.md).
 
 Over FIX the first reports repeated the user-defined tag 20120, and QuickFIX/J rejected them. They use TargetStrategyParameters instead.
 
@@ -50,7 +50,7 @@ A bug was planted in the router for each of the three new checks, on one seed th
 
 `stop-early` is weak by design. The trigger may have come at any time before the first child, and venues record only prices that stood for 100 ms. So it finds a stop that ignored a price, but not one that misread a moment.
 
-The first `slice-early` failed 2 of 100 seeds, wrongly. A paused leader's child reached its venue after its successor had been told that it never could, and was rejected as too late. The check had counted it beside its replacement. It now leaves out children that a venue rejected or lost.
+The first `slice-early` failed 2 of 100 seeds, wrongly. A paused leader's child reached its venue after its successor had been told that it never could, and was rejected as too late. The check had counted it beside its replacement. It now counts a child that a venue rejected or lost only beside the fills of older children.
 With 45% of `gtd` orders having each term, the next 120 seeds passed, with 34,167 orders.
 
 ## Measurements
@@ -77,3 +77,14 @@ The real processes shared 12 cores with other builds, at a load of 30 to 45. Not
 Two more real runs with the stops collapsed, and each had been disturbed. One at 667 orders a second ran beside a compile and two simulations: its leader waited for a core 73% of the time, and its p99 was 55 s. The plain run before it, without those, had 920 ms.
 The other, at 200, stalled for just the 15 s in which Flight Recorder ran in all three routers, and had a p99 of 16 s. The package `release` had 10 of the leader's 241 samples there.
 So the p99 at the full rate, on real processes and quiet cores, has yet to be measured.
+
+**Work that grew with the waiting stops.** Each revision of the desk, and each change of a book's state, had the leader decide for every waiting stop, though nothing could come of it. Those walks now pass such a stop by, unless its contract has closed.
+These are ms of the leader's thread with 100,000 stops in one contract and scripted venues, as the median of five warm rounds of each:
+
+| | Deciding for each | Passing them by |
+|---|--:|--:|
+| One revision of the desk | 156 | 24 |
+| A venue halts and resumes | 339 | 69 |
+
+A desk that saves results every second would thus have spent a sixth of its leader on stops that did nothing. That does not explain the two collapses, since `desk-peak` does not edit the desk.
+By reading alone: a standby indexes a waiting stop once, a book's change looks only at the nearest, and the pass each second grows with the contracts and not with the stops. A snapshot holds each stop, as it does any open order.

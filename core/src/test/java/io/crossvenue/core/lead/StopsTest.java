@@ -6,10 +6,12 @@ import io.crossvenue.core.desk.Adjustment;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.Limits;
+import io.crossvenue.core.desk.Payout;
 import io.crossvenue.core.lead.jobs.Tactics;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.market.Market;
 import io.crossvenue.core.money.Sizes;
+import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.ExtraTerms;
 import io.crossvenue.core.order.OrderOptions;
@@ -21,6 +23,8 @@ import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -217,6 +221,30 @@ class StopsTest {
     }
 
     @Test
+    void norIsAnythingDecidedForItWhenTheDeskChangesOrAVenueHalts() {
+        shard.submit(stop());
+        shard.change(new DeskChange.SetLimits("", Limits.DEFAULT));
+        shard.waitMillis(1_000);
+        int wanted = shard.entriesWanted;
+
+        shard.leader.reconsider();
+        shard.market.feed("B").halt(true);
+        shard.waitMillis(500);
+
+        assertThat(shard.entriesWanted).isEqualTo(wanted);
+    }
+
+    @Test
+    void aWaitingOneEndsWithItsContractsResult() {
+        long order = shard.submit(stop());
+
+        shard.change(new DeskChange.Resolve(List.of(new Payout("C", Payout.ALL_VENUES, 0, false, 0))));
+        shard.waitMillis(10);
+
+        assertThat(shard.order(order).stop()).isEqualTo(Stop.CONTRACT_CLOSED);
+    }
+
+    @Test
     void itsDistanceIsCheckedAtItsTriggerAndNotBefore() {
         shard.change(new DeskChange.SetLimits("", new Limits(0, 0, 500, 0, 2_000, 500)));
         long near = shard.submit(stop());
@@ -255,6 +283,85 @@ class StopsTest {
 
         assertThat(shard.order(order).reserved()).isEqualTo(100_00);
         assertThat(shard.order(profit).reserved()).isZero();
+    }
+
+    @Test
+    void aSlicedClosingOneOutlivesItsSlicesBesideACloseThatRests() {
+        holdAndOffer(closing(TestOrders.terms(Side.SELL, 100, 7_000, TimeInForce.GTC)));
+        ExtraTerms sliced = ExtraTerms.NONE.withStopPrice(4_500).withSliceMillis(2_000);
+        long expiry = shard.time.wallMicros() + 10_000_000;
+        long order = shard.submit(closing(new Terms(
+                Side.SELL, Outcome.YES, 100_00, 4_000, TimeInForce.GTD, expiry, OrderOptions.NONE.with(sliced))));
+
+        fall();
+        playVenue(9_000);
+
+        assertThat(shard.order(order).filled()).isEqualTo(100_00);
+    }
+
+    @Test
+    void aClosingIcebergWithdrawsACloseThatRestsOnlyOnce() {
+        long profit = holdAndOffer(closing(TestOrders.terms(Side.SELL, 100, 7_000, TimeInForce.GTC)));
+        Terms terms = stop(Side.SELL, Outcome.YES, 4_500, 4_800);
+        long order = shard.submit(closing(
+                terms.with(OrderOptions.NONE.with(terms.options().extra().withDisplaySize(10_00)))));
+
+        fall();
+        playVenue(2_000);
+
+        assertThat(shard.order(order).reserved()).isEqualTo(10_00);
+        assertThat(shard.order(profit).children()).hasSize(1);
+
+        shard.cancel(order);
+        playVenue(500);
+        assertThat(shard.order(profit).reserved()).isEqualTo(100_00);
+    }
+
+    @Test
+    void aClosingOneGoesBeforeAnEarlierOneWhoseLimitTheMarketHasPassed() {
+        long passed = holdAndOffer(closing(stop(Side.SELL, Outcome.YES, 5_000, 5_500)));
+        long order = shard.submit(closing(stop()));
+
+        fall();
+        playVenue(500);
+
+        assertThat(shard.order(order).filled()).isEqualTo(100_00);
+        assertThat(shard.order(passed).stop()).isEqualTo(Stop.NOTHING_TO_CLOSE);
+    }
+
+    private long holdAndOffer(Terms close) {
+        shard.change(new DeskChange.Adjust(
+                List.of(new Adjustment("a", "T", "C", "A", Sizes.of(100), 5_000, 0, "", "ops", 0))));
+        long order = shard.submit(close);
+        playVenue(10);
+        assertThat(shard.order(order).reserved()).isEqualTo(100_00);
+        return order;
+    }
+
+    /** Of the first two orders' children, A fills those that take, and rests the others until they are cancelled. */
+    private void playVenue(long millis) {
+        for (long left = millis; left > 0; left -= 10) {
+            Stream.of(1, 2)
+                    .map(shard.ledger.orders()::byNumber)
+                    .filter(Objects::nonNull)
+                    .flatMap(order -> order.unsettledChildren().stream())
+                    .toList()
+                    .forEach(this::answer);
+            shard.a.answersEveryQuery();
+            bid(shard.a, 4_400, 100);
+            shard.waitMillis(10);
+        }
+    }
+
+    private void answer(Child child) {
+        long size = Sizes.whole(child.intent().size());
+        if (!child.intent().resting()) {
+            shard.a.tells(child.id(), ChildState.FILLED, size, ScriptedVenue.fill("x" + child.id(), size));
+        } else if (shard.a.cancels.stream().anyMatch(cancel -> cancel.childId().equals(child.id()))) {
+            shard.a.tells(child.id(), ChildState.CANCELLED);
+        } else if (child.state() == ChildState.PENDING) {
+            shard.a.tells(child.id(), ChildState.WORKING);
+        }
     }
 
     private void assertWaits(long order) {

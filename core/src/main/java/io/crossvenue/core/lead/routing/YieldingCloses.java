@@ -80,46 +80,63 @@ final class YieldingCloses {
 
     /**
      * A stop that has triggered closes before its trader's other closes, such as one that rests to take a profit. This asks
-     * those in its way to leave, and returns whether it waits for any.
+     * those in its way to leave, and returns whether it waits for any. It keeps what they leave until it has placed its size.
      */
     boolean clearWayForStop(Order order) {
         Terms terms = order.terms();
         if (!isStop(terms) || !terms.options().reduceOnly() || order.awaitsTrigger()) {
             return false;
         }
-        Map<String, Long> wanted = left(PositionKey.of(order), terms);
-        wanted.replaceAll((venue, size) -> Math.max(0, size));
-        long lacking = order.stop() != null
-                ? 0
-                : order.free()
-                        - wanted.values().stream().mapToLong(Long::longValue).sum();
+        PositionKey key = PositionKey.of(order);
+        long lacking = order.stop() != null ? 0 : order.free();
+        Map<String, Long> wanted = new TreeMap<>();
+        for (Map.Entry<String, Long> venue : new TreeMap<>(left(key, terms)).entrySet()) {
+            long size = Math.min(lacking, venue.getValue());
+            if (size > 0) {
+                wanted.put(venue.getKey(), size);
+                lacking -= size;
+            }
+        }
         boolean waits = false;
-        for (Order close :
-                lacking > 0 ? proposals.ledger().orders().closing(PositionKey.of(order)) : List.<Order>of()) {
-            for (Child child : close.unsettledChildren()) {
-                if (lacking > 0
-                        && !isStop(close.terms())
-                        && close.terms().yesSide() == terms.yesSide()
-                        && child.intent().resting()
-                        && !child.state().ended()
-                        && terms.options().allows(child.venue())) {
-                    wanted.merge(child.venue(), Math.min(lacking, child.atRisk()), Long::sum);
-                    lacking -= child.atRisk();
-                    waits = true;
-                    if (!liquidity.gateway(child).cancelling(child.id())) {
-                        liquidity.gateway(child).cancel(child.id());
-                    }
+        for (Child child : lacking > 0 ? yieldingTo(order) : List.<Child>of()) {
+            if (lacking > 0) {
+                wanted.merge(child.venue(), Math.min(lacking, child.atRisk()), Long::sum);
+                lacking -= child.atRisk();
+                waits = true;
+                if (!liquidity.gateway(child).cancelling(child.id())) {
+                    liquidity.gateway(child).cancel(child.id());
                 }
             }
         }
-        if (waits) {
-            wantedByVenue
-                    .computeIfAbsent(PositionKey.of(order), first -> new TreeMap<>())
-                    .put(order.number(), wanted);
+        if (waits || (!wanted.isEmpty() && waitingBeside(order).containsKey(order.number()))) {
+            wantedByVenue.computeIfAbsent(key, first -> new TreeMap<>()).put(order.number(), wanted);
         } else {
             stopWaiting(order);
         }
         return waits;
+    }
+
+    /** Whether it is a stop whose next slice will find a part of the position, once other closes have left. */
+    boolean willClearWay(Order order) {
+        return isStop(order.terms())
+                && order.releasedSize() < order.terms().size()
+                && !yieldingTo(order).isEmpty();
+    }
+
+    private List<Child> yieldingTo(Order stop) {
+        Terms terms = stop.terms();
+        return proposals.ledger().orders().closing(PositionKey.of(stop)).stream()
+                .filter(close -> close.terms().yesSide() == terms.yesSide() && goesBefore(terms, close.terms()))
+                .flatMap(close -> close.unsettledChildren().stream())
+                .filter(child -> child.intent().resting()
+                        && !child.state().ended()
+                        && terms.options().allows(child.venue()))
+                .toList();
+    }
+
+    /** Of two closes on one side. Among stops the bolder goes first, since the market may have passed the other's limit. */
+    private static boolean goesBefore(Terms close, Terms other) {
+        return isStop(close) && (!isStop(other) || close.yesSide().cost(close.yesLimit() - other.yesLimit()) > 0);
     }
 
     private static boolean isStop(Terms terms) {
@@ -203,7 +220,7 @@ final class YieldingCloses {
             Order other = proposals.ledger().orders().byNumber(number);
             if (other != null
                     && other.terms().yesSide() == terms.yesSide()
-                    && !(isStop(terms) && other.terms().options().reduceOnly())) {
+                    && (!other.terms().options().reduceOnly() || goesBefore(other.terms(), terms))) {
                 wanted.forEach((venue, size) -> left.computeIfPresent(venue, (same, held) -> held - size));
             }
         });
