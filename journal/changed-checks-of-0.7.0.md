@@ -86,3 +86,15 @@ A fourth, who wrote none of them, read the checks that brokers changed in `735b6
 | `BadInputTest`'s refused role | Rightly replaced. `broker` is now a role, so the test sends `boss`, and still demands 400 and the whole list of roles. |
 | `DeskCsvTest`'s row for `broker` | Rightly deleted, but it was the only row that held a sheet's whole list of roles. The row for `boss` now does. |
 | `ApiDescription` repeats only `settleChild` | Stricter than what it replaced, and weaker than 0.6.0's for that one call. The last answer must still have the expected status and fit the description. The 504 is a true answer that says to repeat, so this stands. |
+
+A fifth, who wrote none of them, read those that came with icebergs, slices, stops and the loss limit. Nobody else has checked that reader's mends.
+
+| Check | Verdict |
+|---|---|
+| `ReleasesTest` | Rightly replaced, and stricter. The old tests let a leader release any size at any time. The ledger now caps it by the slices, and the same stories are told at times when the size is due. Three tests are new. |
+| `slice-early` left out rejected and lost children | Weaker, and tightened. Seed 720049 fails the first form at `8e0091f5`, with 45% of orders having each term. The check was wrong: a child was read 1.1 s after it was sent and rejected as too late, when younger children had rightly filled the order. Seed 720063 passed with shares of 30% and 45%, so its failure was not seen. Leaving such children out also hid any early child that was rejected. Each now counts, beside the fills of older children. |
+| `slice-early` stops once a shard lacks a majority of right clocks | Needed, but wider than it need be, and left so. Slices follow the log's time, which a fast clock moves on for good. The excuse also covers the other shards, and errors of any size. `WorkedOrdersTest` draws no wrong clocks, and the other two checks have no such excuse. |
+| `RandomHistory` turned a third of its `SetLimits` into `CountLosses` | Weaker, and mended. Limits are drawn as before, and counts, breaches and their lifting have a draw of their own, which makes each other setting a tenth rarer. |
+| `RandomRestoresTest` after a pick | Rightly replaced, by this reader. It demanded that the dropped copy's breach be lost. The picked desk must now have exactly the breaches of both copies, and every other part of a count is compared as before. The new draws also made two forks in which no operator of the kept copy had a key left. The product then lets in the other copy's, by design, and the test now allows just those. |
+| `IcebergTest`: an idle iceberg may be planned twice in 3 s | Left so. The stricter form was never committed. The fault that it guards against, a look in each round, makes twelve plans. |
+| `LossLimitTest` waits a second more for a breach | Rightly relaxed. The limit is promised to be checked about once a second, and the test had allowed 100 ms. |

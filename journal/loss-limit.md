@@ -6,16 +6,16 @@ With `orderValue` at $600 and `position` at 1,000, a trader lost $2,400 in 20 ro
 A loss is a sum over all shards at changing marks, so no one ledger can check it, and no order should wait for it.
 
 ## Options
-Only the chosen ones were built.
+Only the chosen ones were built, except where the table says so.
 
 | Question | Chosen | Not chosen |
 |---|---|---|
-| Who adds it up? | Each router with a replica of shard 0, once a second, by an ordinary read of each shard | Shard 0's leader alone. Its successor would know nothing of a shard that is away, and the loss would look smaller. Shares of the limit for each shard, which refuse a hedged trader. |
-| Where is a breach kept? | In the trader's row of the desk. Every ledger then refuses and cancels by it, with a kill switch's sweep. | In each shard's own state, which would work without shard 0, but needs a second way to spread and to lift it |
+| Who adds it up? | Each router, once a second, by an ordinary read of each shard | Shard 0's leader alone. Its successor would know nothing of a shard that is away, and the loss would look smaller. Shard 0's replicas alone, which was built first, and left nobody to watch once they were lost. Shares of the limit for each shard, which refuse a hedged trader. |
+| Where is a breach kept? | In the trader's row of the desk. Every ledger then refuses and cancels by it, with a kill switch's sweep. It [travels like a kill](bugs/breach-needed-shard-0.md), so it needs no shard 0. | In each shard's own state, which would work without shard 0, but needs a second way to spread and to lift it |
 | What else is saved? | Only each shard's profit at the day's start | The running loss. Each revision of the desk has every open order looked at again. |
 | Several routers find the same thing | A step names the count that it replaces, so the second is refused | `IfStillAt`, which a desk that saves results every second could starve |
 | No mark | The last that this replica saw, and else the prices that a leader last logged | Leaving the position out, as a read of positions does. A loss would vanish with its market's bids. |
-| A trader's first limit, in the middle of a day | It counts from then, or from nothing if the cluster began that day | Opening figures for every trader each day, which a desk with no limit would pay for. Positions keep no times of trades from which to work them out. |
+| A trader's first limit, in the middle of a day | Every trader's opening figures are read and saved once a day, except on the cluster's first. Positions keep no times of trades from which to work them out later. | Counting from when the limit is set, which was built first. It saved a revision a day, but an operator who set a limit because of a bad morning found that morning left out. |
 
 No edit of a trader changes its count. An operator's edit is guarded only against other operators' edits, so it could otherwise have put back the count from before a breach.
 
@@ -26,4 +26,4 @@ A new limit or a lifted breach is read at once, and not at the next second. Othe
 - The first day was recognised by when a shard's log began. That time is kept for the venues' lists, and did not work. The desk's first revision does.
 
 ## Not measured
-The cost with very many limited traders. Each watching router decodes all their positions once a second on a worker, and the day's start saves one revision that rebuilds the roster.
+The cost with very many limited traders. Each watching router decodes all their positions once a second on a worker, and the day's start saves one revision with a row for each trader.

@@ -73,11 +73,10 @@ public final class ChangeSummary {
             return some(
                     counts.what(),
                     counts.rows(),
-                    step -> step.trader() + " from " + Words.time(step.after().sinceMicros())
-                            + (step.after().breachedAtMicros() == 0
-                                    ? ""
-                                    : ", in breach with "
-                                            + Dollars.moneyText(step.after().breachMicros())));
+                    step -> step.trader() + " from " + Words.time(step.after().sinceMicros()));
+        } else if (change instanceof DeskChange.BreachLossLimit breach) {
+            return "found " + breach.trader() + " past the limit on daily loss, with a loss of "
+                    + Dollars.moneyText(breach.count().breachMicros());
         } else if (change instanceof DeskChange.SetFee set) {
             return fee(set.venue(), FeeParts.all(set.fee()), set.fromMicros());
         } else if (change instanceof DeskChange.AnnounceFee set) {

@@ -138,7 +138,10 @@ public sealed interface DeskChange {
     /** Sets a trader's limits, or the desk's if the name is empty. */
     record SetLimits(String trader, Limits limits) implements DeskChange {}
 
-    /** Where traders' daily losses count from, and the breaches of their limits. Only routers write it. */
+    /** Only routers write it. It does nothing if a breach is in force, or if one has been lifted since this count began. */
+    record BreachLossLimit(String trader, LossCount count) implements DeskChange {}
+
+    /** Where traders' daily losses count from. Only routers write it. */
     record CountLosses(List<LossCount.Step> rows) implements DeskChange, OfRows<LossCount.Step> {
         @Override
         public DeskChange with(List<LossCount.Step> others) {

@@ -109,6 +109,11 @@ public final class DeskHistory {
         return lines;
     }
 
+    /** When the first revision was made, or 0. */
+    public long foundedMicros() {
+        return lines.isEmpty() ? 0 : lines.get(0).revision().atMicros();
+    }
+
     public DeskVersion version() {
         return lines.isEmpty() ? DeskVersion.NONE : lines.get(lines.size() - 1).version();
     }

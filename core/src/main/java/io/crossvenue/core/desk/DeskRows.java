@@ -24,9 +24,9 @@ public final class DeskRows {
 
     private DeskRows() {}
 
-    /** Whether the change only turns kill switches on and revokes keys. */
+    /** Whether the change only stops things, as a kill or a revocation does. */
     public static boolean onlyStops(DeskChange change) {
-        return parts(change).allMatch(DeskRows::stops);
+        return parts(change).allMatch(DeskStop::fits);
     }
 
     /** Tells whether this change would undo another, were it saved after that one. One stop never undoes another. */
@@ -40,7 +40,7 @@ public final class DeskRows {
                 .collect(Collectors.toSet());
         Set<Table> tables = own.stream().map(Row::table).collect(Collectors.toSet());
         return other -> parts(other)
-                .filter(part -> !(stop && stops(part)))
+                .filter(part -> !(stop && DeskStop.fits(part)))
                 .flatMap(DeskRows::rows)
                 .anyMatch(row -> row.name.equals(ANY) ? tables.contains(row.table) : own.contains(row));
     }
@@ -55,10 +55,6 @@ public final class DeskRows {
 
     private static Stream<DeskChange> parts(DeskChange change) {
         return DeskChanges.each(change, DeskChange.class).filter(part -> !DeskChanges.isGuard(part));
-    }
-
-    private static boolean stops(DeskChange part) {
-        return part instanceof DeskChange.RevokeKey || (part instanceof DeskChange.SetKill set && set.on());
     }
 
     private static Stream<Row> rows(DeskChange part) {

@@ -9,7 +9,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * A kill or a revocation that a shard has taken without shard 0. It is in force wherever it is known, until a revision
+ * A kill, a revocation or a breach of a loss limit that a shard has taken without shard 0. It is in force wherever it is known, until a revision
  * with its token takes its place. It is stored.
  *
  * @param token of its request, which shard 0 may have saved already
@@ -24,7 +24,9 @@ public record DeskStop(long token, String by, ChangeDate date, int seenRevision,
 
     /** Whether a shard may take this change by itself: it only ever stops something, whatever else has happened. */
     public static boolean fits(DeskChange change) {
-        return change instanceof DeskChange.RevokeKey || (change instanceof DeskChange.SetKill set && set.on());
+        return change instanceof DeskChange.RevokeKey
+                || change instanceof DeskChange.BreachLossLimit
+                || (change instanceof DeskChange.SetKill set && set.on());
     }
 
     /** The stops with one more. Of two for the same thing, the later does all that the earlier would. */
@@ -66,6 +68,9 @@ public record DeskStop(long token, String by, ChangeDate date, int seenRevision,
     }
 
     private boolean isNamedIn(Desk desk) {
+        if (change instanceof DeskChange.BreachLossLimit breach) {
+            return desk.trader(breach.trader()) != null;
+        }
         return change instanceof DeskChange.SetKill set
                 ? desk.knows(set.kill())
                 : desk.trader(((DeskChange.RevokeKey) change).trader()) != null;
@@ -78,6 +83,8 @@ public record DeskStop(long token, String by, ChangeDate date, int seenRevision,
                 .filter(revision -> !revision.by().equals(REPAIR));
         if (!isNamedIn(desk)) {
             return new DeskChange.Together(List.of());
+        } else if (change instanceof DeskChange.BreachLossLimit) {
+            return change;
         }
         if (change instanceof DeskChange.SetKill set) {
             DeskChange lift = new DeskChange.SetKill(set.kill(), false);

@@ -10,19 +10,37 @@ import org.jspecify.annotations.Nullable;
  * @param profitMicros the trader's realized and unrealized profit at that time, by shard. See {@link #profitOn}.
  * @param breachedAtMicros 0 unless a breach is in force
  * @param breachMicros the loss that was found then
+ * @param liftedAtMicros when an operator last lifted a breach, or 0
  */
-public record LossCount(long sinceMicros, List<Long> profitMicros, long breachedAtMicros, long breachMicros) {
+public record LossCount(
+        long sinceMicros, List<Long> profitMicros, long breachedAtMicros, long breachMicros, long liftedAtMicros) {
+    /** Of a trader who has never been counted. */
+    public static final LossCount FIRST = new LossCount(0, List.of(), 0, 0, 0);
+
     /** For a shard that has yet to be read. */
     public static final long UNREAD = Long.MIN_VALUE;
 
     /** One trader's new count. It takes effect only in place of the count that it was worked out from. */
     public record Step(String trader, @Nullable LossCount before, LossCount after) {}
 
-    public static LossCount from(long sinceMicros) {
-        return new LossCount(sinceMicros, List.of(), 0, 0);
+    public LossCount from(long micros, List<Long> profits) {
+        return new LossCount(micros, profits, 0, 0, liftedAtMicros);
     }
 
+    public LossCount breached(long atMicros, long lossMicros) {
+        return new LossCount(sinceMicros, profitMicros, atMicros, lossMicros, liftedAtMicros);
+    }
+
+    static LossCount lifted(long atMicros) {
+        return new LossCount(atMicros, List.of(), 0, 0, atMicros);
+    }
+
+    public boolean isRead() {
+        return !profitMicros.isEmpty() && !profitMicros.contains(UNREAD);
+    }
+
+    /** A shard that has been added since the count began had no profit then. */
     public long profitOn(int shard) {
-        return shard < profitMicros.size() ? profitMicros.get(shard) : UNREAD;
+        return shard < profitMicros.size() ? profitMicros.get(shard) : profitMicros.isEmpty() ? UNREAD : 0;
     }
 }

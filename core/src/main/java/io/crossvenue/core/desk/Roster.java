@@ -84,6 +84,9 @@ final class Roster {
             return with(List.of(Desk.known("trader", this::named, set.trader()).with(set.limits())));
         } else if (change instanceof DeskChange.CountLosses counts) {
             return counting(counts.rows());
+        } else if (change instanceof DeskChange.BreachLossLimit breach) {
+            Trader trader = Desk.known("trader", this::named, breach.trader());
+            return trader.canBreach(breach.count()) ? with(List.of(trader.withLoss(breach.count()))) : this;
         }
         return this;
     }
@@ -104,7 +107,7 @@ final class Roster {
         Trader trader = named(name);
         return trader == null || trader.breachedAtMicros() == 0
                 ? this
-                : with(List.of(trader.withLoss(LossCount.from(atMicros))));
+                : with(List.of(trader.withLoss(LossCount.lifted(atMicros))));
     }
 
     /** Several routers count, so the second to find the same thing is refused. */

@@ -2,10 +2,11 @@ package io.crossvenue.core.desk;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/** Carries the kills and revocations of a forked desk's other copies over to one copy. */
+/** Carries the kills, revocations and breaches of loss limits of a forked desk's other copies over to one copy. */
 final class StandingStops {
     private final Desk base;
     private final List<DeskChange> changes = new ArrayList<>();
@@ -29,6 +30,7 @@ final class StandingStops {
             stops.desk = base;
             others.forEach(other -> stops.revokeAsIn(other, trader -> !trader.operator()));
         }
+        others.forEach(other -> other.traders().forEach(stops::breachAs));
         Stream.concat(others.stream().flatMap(other -> other.kills().stream()), Stream.of(Kill.DESK))
                 .distinct()
                 .filter(stops.desk::knows)
@@ -68,6 +70,17 @@ final class StandingStops {
                 .toList();
         if (!unknownHere.isEmpty()) {
             add(new DeskChange.PutRevokedKeys(unknownHere));
+        }
+    }
+
+    /** Like a kill, it stands even if this copy has lifted it. */
+    private void breachAs(Trader theirs) {
+        LossCount breach = theirs.loss();
+        Trader own = desk.trader(theirs.name());
+        if (breach != null && breach.breachedAtMicros() != 0 && own != null && own.breachedAtMicros() == 0) {
+            LossCount count = Objects.requireNonNullElse(own.loss(), LossCount.FIRST);
+            add(new DeskChange.BreachLossLimit(
+                    own.name(), count.breached(breach.breachedAtMicros(), breach.breachMicros())));
         }
     }
 

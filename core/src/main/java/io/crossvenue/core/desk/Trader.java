@@ -55,6 +55,11 @@ public record Trader(
         return loss == null ? 0 : loss.breachedAtMicros();
     }
 
+    /** Whether a breach that was found by this count is news. */
+    public boolean canBreach(LossCount count) {
+        return loss == null || (loss.breachedAtMicros() == 0 && loss.liftedAtMicros() <= count.liftedAtMicros());
+    }
+
     Trader withLoss(@Nullable LossCount count) {
         return new Trader(name, role, keyHashes, limits, payForSpeed, count);
     }

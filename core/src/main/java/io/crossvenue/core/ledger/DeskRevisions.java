@@ -71,6 +71,7 @@ final class DeskRevisions {
         }
         desk = next;
         ledger.sweeper().revised(before, next, List.of(), stop.by(), atMicros);
+        sweepBreaches(before, next, true, atMicros); // Shard 0, which raises the alert otherwise, may be away.
         ledger.rulesChanged();
         return true;
     }
@@ -94,12 +95,7 @@ final class DeskRevisions {
         }
         Revision newest = news.get(news.size() - 1);
         ledger.sweeper().revised(before, next, news, newest.by(), atMicros);
-        for (Trader breached : next.breachedSince(before)) {
-            ledger.sweeper().breached(breached.name());
-            if (ledger.ids().shard() == 0) {
-                ledger.alert(new Note(atMicros, "loss limit", breached.describeBreach()));
-            }
-        }
+        sweepBreaches(before, next, ledger.ids().shard() == 0, atMicros);
         for (Order order : Relisting.displaced(ledger.orders(), before, next, newest)) {
             ledger.stop(order, Stop.RELISTED, newest.by(), atMicros);
         }
@@ -110,6 +106,15 @@ final class DeskRevisions {
         }
         ledger.rulesChanged();
         return true;
+    }
+
+    private void sweepBreaches(Desk before, Desk next, boolean alerts, long atMicros) {
+        for (Trader breached : next.breachedSince(before)) {
+            ledger.sweeper().breached(breached.name());
+            if (alerts) {
+                ledger.alert(new Note(atMicros, "loss limit", breached.describeBreach()));
+            }
+        }
     }
 
     private void stepBooks(Desk before, Desk next, List<Revision> news, long atMicros) {

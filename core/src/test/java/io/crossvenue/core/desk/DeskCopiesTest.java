@@ -48,6 +48,16 @@ class DeskCopiesTest {
     }
 
     @Test
+    void aBreachOfTheLossLimitStandsWhicheverCopyIsPicked() {
+        Desk breached = at(100, FIRST, new DeskChange.BreachLossLimit("ann", LossCount.FIRST.breached(90, 600)));
+        Desk other = at(200, FIRST, new DeskChange.SetLimits("", TIGHT));
+
+        assertThat(List.of(met(breached, other), picking(breached, other), picking(other, breached)))
+                .extracting(desk -> desk.trader("ann").breachedAtMicros())
+                .containsOnly(90L);
+    }
+
+    @Test
     void everyOrderOfMeetingGivesOneForkWhichAPickReplaces() {
         Desk shorter = at(100, FIRST, new DeskChange.SetLimits("", TIGHT));
         Desk longer = at(110, shorter, contract("C1", "S1"), contract("C2", "S2"));

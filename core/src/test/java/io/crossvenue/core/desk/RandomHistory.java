@@ -60,11 +60,25 @@ final class RandomHistory {
         };
     }
 
+    /** A count, a breach, or the lifting of one that is in force. */
+    private DeskChange drawLoss(Desk desk, String name, long atMicros) {
+        Trader trader = Desk.known("trader", desk::trader, name);
+        if (trader.breachedAtMicros() != 0) {
+            return new DeskChange.SetKill(new Kill(Kill.Scope.TRADER, name), false);
+        }
+        LossCount count = (trader.loss() == null ? LossCount.FIRST : trader.loss())
+                .from(atMicros, List.of((long) random.nextInt(99)));
+        return random.nextBoolean()
+                ? new DeskChange.BreachLossLimit(name, count.breached(atMicros, 1L + random.nextInt(99)))
+                : new DeskChange.CountLosses(List.of(new LossCount.Step(name, trader.loss(), count)));
+    }
+
     private DeskChange drawSetting(Desk desk, long atMicros) {
         String trader = any(TRADERS);
         VenueTerms venue = any(desk.venues());
         long soonMicros = atMicros + random.nextInt(30) * 1_000_000L;
-        return switch (random.nextInt(10)) {
+        return switch (random.nextInt(11)) {
+            case 10 -> drawLoss(desk, trader, atMicros);
             case 0 ->
                 new DeskChange.PutVenues(
                         List.of(new VenueTerms(any(VENUES), Finality.ORDERED, 100, 1 + random.nextInt(99), 0, fee())
@@ -81,17 +95,9 @@ final class RandomHistory {
                                 new AddedShard(2 + desk.addedShards().size(), false))
                         : new DeskChange.AddKey(trader, "key-" + atMicros);
             case 6 -> new DeskChange.RevokeKey(trader, "");
-            case 7 -> {
-                boolean ofDesk = random.nextBoolean();
-                long figure = 1L + random.nextInt(99);
-                Trader known = desk.trader(trader);
-                yield desk.revision() % 3 == 0 && known != null
-                        ? new DeskChange.CountLosses(List.of(new LossCount.Step(
-                                trader,
-                                known.loss(),
-                                new LossCount(atMicros, List.of(figure), ofDesk ? atMicros : 0, figure))))
-                        : new DeskChange.SetLimits(ofDesk ? "" : trader, new Limits(figure, 0, 0, 0, 0, 0));
-            }
+            case 7 ->
+                new DeskChange.SetLimits(
+                        random.nextBoolean() ? "" : trader, new Limits(1L + random.nextInt(99), 0, 0, 0, 0, 0));
             case 8 -> new DeskChange.SetKill(any(desk.kills()), false);
             default ->
                 new DeskChange.SetKill(

@@ -280,6 +280,10 @@ class RandomRestoresTest {
                 .contains(Kill.DESK)
                 .containsAll(kept.kills())
                 .containsAll(dropped.kills().stream().filter(picked::knows).toList());
+        assertThat(inBreach(picked))
+                .hasSameElementsAs(Stream.concat(inBreach(kept), inBreach(dropped))
+                        .filter(name -> picked.trader(name) != null)
+                        .toList());
         assertThat(picked.hasOperator()).isTrue();
         assertThat(Stream.concat(dropped.revokedKeys(), kept.revokedKeys()))
                 .filteredOn(key -> !picked.revoked(key))
@@ -287,7 +291,8 @@ class RandomRestoresTest {
                 .allMatch(key -> picked.traderWithKeyHash(key).operator()
                         && kept.traders().stream()
                                 .filter(Trader::operator)
-                                .allMatch(operator -> operator.equals(picked.trader(operator.name()))));
+                                .allMatch(operator ->
+                                        withoutBreach(operator).equals(withoutBreach(picked.trader(operator.name())))));
         Set<Object> known = rows(new DeskChange.Together(
                 OwnRows.in(Desk.of(picked.whole())).get(0).rows()));
         known.addAll(rows(kept));
@@ -340,11 +345,18 @@ class RandomRestoresTest {
         assertThat(shard.books()).as("the books of %s, cut at %d", which, cut).containsExactlyEntriesOf(uncut.books());
     }
 
-    /** The other copy's kills and revocations stand too, so keys and roles may differ. */
+    /** The other copy's kills, revocations and breaches stand too, so keys, roles and breaches may differ. */
     private static void assertPicked(ShardBooks wanted, ShardBooks shard, String which, int cut) {
-        assertThat(withoutKeys(shard.desk()))
-                .as("the desk of %s, cut at %d", which, cut)
-                .isEqualTo(withoutKeys(wanted.desk()));
+        Set<Object> rows = new HashSet<>(withoutKeys(shard.desk()));
+        // Where no operator of this copy has a key left, the other copy's are let in, so that somebody can pick.
+        List<String> operators = shard.desk().traders().stream()
+                .filter(trader -> trader.operator() && !trader.keyHashes().isEmpty())
+                .map(Trader::name)
+                .toList();
+        if (operators.stream().allMatch(name -> wanted.desk().trader(name) == null)) {
+            rows.removeIf(row -> row instanceof Trader trader && operators.contains(trader.name()));
+        }
+        assertThat(rows).as("the desk of %s, cut at %d", which, cut).isEqualTo(withoutKeys(wanted.desk()));
         assertThat(shard.desk().kills().containsAll(wanted.desk().kills()))
                 .as("the switches, cut at %d", cut)
                 .isTrue();
@@ -354,9 +366,20 @@ class RandomRestoresTest {
     private static Set<Object> withoutKeys(Desk desk) {
         return rows(desk).stream()
                 .filter(row -> !(row instanceof String))
-                .map(row ->
-                        row instanceof Trader trader ? trader.with(Role.TRADER).withKeyHashes(List.of()) : row)
+                .map(row -> row instanceof Trader trader
+                        ? withoutBreach(trader).with(Role.TRADER).withKeyHashes(List.of())
+                        : row)
                 .collect(Collectors.toSet());
+    }
+
+    private static Trader withoutBreach(Trader trader) {
+        return trader.withLoss((trader.loss() == null ? LossCount.FIRST : trader.loss()).breached(0, 0));
+    }
+
+    private static Stream<String> inBreach(Desk desk) {
+        return desk.traders().stream()
+                .filter(trader -> trader.breachedAtMicros() != 0)
+                .map(Trader::name);
     }
 
     /** All that a snapshot stores, so that a new table is compared too. */

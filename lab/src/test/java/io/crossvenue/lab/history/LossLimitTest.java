@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.desk.Adjustment;
+import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.desk.Limits;
@@ -12,6 +13,7 @@ import io.crossvenue.core.desk.TradingDay;
 import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderIds;
+import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
@@ -19,12 +21,17 @@ import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
+import io.crossvenue.lab.history.Routers.Node;
 import io.crossvenue.router.front.Front;
 import io.crossvenue.venue.config.OtherOrders;
+import io.crossvenue.venue.config.VenueSettings;
 import java.math.BigDecimal;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Ann may lose $500 a day. */
 @Tag("slow")
@@ -127,6 +134,100 @@ class LossLimitTest {
         assertThat(isBreached()).isTrue();
     }
 
+    @Test
+    void aFirstLimitOnALaterDayCountsFromThatDaysStart() {
+        lose("C0", 400);
+        startADayInAMinute();
+        routers.runFor(62_000);
+        lose("C0", 600);
+
+        limitAnn();
+        routers.runFor(1_000);
+
+        assertThat(ann().loss().breachMicros()).isEqualTo(600_000_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aBreachStopsTheOtherShardsWhileShard0IsAway(boolean dayEndsMeanwhile) {
+        routers = Routers.spread(1, 2, 5);
+        String contract = OrderIds.shardOfContract("C0", 2) == 1 ? "C0" : Routers.onAnotherShard(2);
+        routers.venueContracts = 100;
+        routers.restartVenueAs(VenueSettings.Finality.ORDERED);
+        routers.runFor(5_000);
+        limitAnn();
+        quote(contract, "0.49", "0.51");
+        change(new DeskChange.Adjust(
+                List.of(new Adjustment("held", "ann", contract, "alder", Sizes.of(10_000), 5_000, 0, "", "ops", 0))));
+        Terms bid = new Terms(Side.BUY, Outcome.YES, 1_00, 1_000, TimeInForce.GTC, 0, OrderOptions.NONE);
+        routers.ask(front -> front.submit(new OrderKey("ann", contract, "opening"), bid));
+        routers.await(() -> routers.liveAtVenue() == 1);
+        if (dayEndsMeanwhile) {
+            startADayInAMinute();
+        }
+        List<Node> away = routers.majorityOnlyOf(0);
+        away.forEach(node -> node.host.kill());
+        routers.runFor(dayEndsMeanwhile ? 62_000 : 3_000);
+
+        quote(contract, "0.43", "0.45");
+        routers.runFor(2_000);
+
+        assertThat(routers.liveAtVenue()).isZero();
+        assertThat(routers.refused(routers.send(front -> front.submit(new OrderKey("ann", contract, "new"), bid)))
+                        .code())
+                .isEqualTo(RefusalCode.LOSS_LIMIT);
+        assertThat(routers.ask(front -> front.health(1)).alerts())
+                .anyMatch(alert -> alert.text().contains("ann has lost 600"));
+
+        quote(contract, "0.49", "0.51");
+        away.forEach(Node::start);
+        routers.runFor(10_000);
+        assertThat(routers.ask(Front::confirmDesk).stops()).isEmpty();
+        assertThat(isBreached()).isTrue();
+
+        change(new DeskChange.SetKill(new Kill(Kill.Scope.TRADER, "ann"), false));
+        routers.runFor(3_000);
+        assertThat(isBreached()).isFalse();
+    }
+
+    @Test
+    void aLossOnAShardThatHasJustBeenAddedCounts() {
+        limitAnn();
+        startADayInAMinute();
+        routers.runFor(62_000);
+        lose("C0", 300);
+        routers.addShard(false);
+        Contract added = new Contract("added", "", List.of());
+        change(new DeskChange.PutContracts(List.of(added.onShard(1))));
+
+        lose("added", 300);
+
+        assertThat(ann().loss().breachMicros()).isEqualTo(600_000_000);
+    }
+
+    @Test
+    @ExpectedToFail("routers keep a shard's last figures only in memory")
+    void aLossOnAShardThatIsAwayOutlastsARestartOfEveryRouter() {
+        routers = Routers.spread(1, 2, 5);
+        List<String> contracts = List.of("C0", Routers.onAnotherShard(2));
+        int onShard0 = OrderIds.shardOfContract("C0", 2) == 0 ? 0 : 1;
+        limitAnn();
+        lose(contracts.get(1 - onShard0), 300);
+        List<Node> away = routers.majorityOnlyOf(1);
+        away.forEach(node -> node.host.kill());
+        for (Node node : routers.nodes) {
+            if (!away.contains(node)) {
+                node.host.kill();
+                node.start();
+                routers.runFor(8_000);
+            }
+        }
+
+        lose(contracts.get(onShard0), 300);
+
+        assertThat(isBreached()).isTrue();
+    }
+
     private void limitAnn() {
         change(new DeskChange.SetLimits("ann", LIMIT));
         routers.runFor(100);
@@ -148,10 +249,14 @@ class LossLimitTest {
     }
 
     private void quote(String bid, String ask) {
+        quote("C0", bid, ask);
+    }
+
+    private void quote(String contract, String bid, String ask) {
         OtherOrders book = new OtherOrders(
                 List.of(new OtherOrders.Order(new BigDecimal(bid), 1_000_000)),
                 List.of(new OtherOrders.Order(new BigDecimal(ask), 1_000_000)));
-        routers.venue.loop().execute(() -> routers.venue.setBook("C0", book));
+        routers.venue.loop().execute(() -> routers.venue.setBook(contract, book));
         routers.runFor(1_500);
     }
 

@@ -1,5 +1,6 @@
 package io.crossvenue.router.loss;
 
+import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.LossCount;
 import io.crossvenue.core.desk.TradingDay;
 import java.time.Instant;
@@ -17,6 +18,10 @@ import org.jspecify.annotations.Nullable;
  * @param foundedMicros when the cluster began, with no profit or loss
  */
 record LossRule(long nowMicros, long dayMicros, long foundedMicros) {
+    static LossRule at(long nowMicros, Desk desk) {
+        return at(nowMicros, desk.limits().day(), desk.past().foundedMicros());
+    }
+
     static LossRule at(long nowMicros, TradingDay day, long foundedMicros) {
         Instant now = Instant.EPOCH.plus(nowMicros, ChronoUnit.MICROS);
         ZoneId zone = ZoneId.of(day.zone());
@@ -29,12 +34,25 @@ record LossRule(long nowMicros, long dayMicros, long foundedMicros) {
         return new LossRule(nowMicros, start.getEpochSecond() * 1_000_000, foundedMicros);
     }
 
-    /** @param profits the last known on each shard, with null for one that has never answered, which counts as neither a gain nor a loss */
+    /** Whether a limit that is set later today would have all that it needs to count from the day's start. */
+    boolean hasOpeningFigures(@Nullable LossCount count) {
+        return foundedMicros >= dayMicros
+                || (count != null
+                        && (count.breachedAtMicros() != 0 || (count.sinceMicros() >= dayMicros && count.isRead())));
+    }
+
+    /**
+     * @param limitMicros 0 for none
+     * @param profits the last known on each shard, with null for one that has never answered, which counts as neither a gain nor a loss
+     */
     LossCount next(@Nullable LossCount old, long limitMicros, List<@Nullable Long> profits) {
         if (old != null && old.breachedAtMicros() != 0) {
             return old;
         }
-        LossCount count = old == null || old.sinceMicros() < dayMicros ? LossCount.from(dayMicros) : old;
+        LossCount count = old == null ? LossCount.FIRST : old;
+        if (count.sinceMicros() < dayMicros) {
+            count = count.from(dayMicros, List.of());
+        }
         List<Long> starts = new ArrayList<>();
         long loss = 0;
         for (int shard = 0;
@@ -50,7 +68,7 @@ record LossRule(long nowMicros, long dayMicros, long foundedMicros) {
             }
             starts.add(start);
         }
-        boolean breached = loss > limitMicros;
-        return new LossCount(count.sinceMicros(), starts, breached ? nowMicros : 0, breached ? loss : 0);
+        LossCount counted = count.from(count.sinceMicros(), starts);
+        return limitMicros != 0 && loss > limitMicros ? counted.breached(nowMicros, loss) : counted;
     }
 }

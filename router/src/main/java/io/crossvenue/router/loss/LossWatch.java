@@ -2,25 +2,25 @@ package io.crossvenue.router.loss;
 
 import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.Desk;
-import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.LossCount;
-import io.crossvenue.core.desk.Revision;
 import io.crossvenue.core.desk.Trader;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.replication.Placement;
 import io.crossvenue.router.front.ClusterFront;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks each limited trader's loss once a second. Every router with a replica of shard 0 does so, so that the loss of one
- * forgets nothing that is known of a shard which is away. While no trader has the limit, it does nothing.
+ * Checks each limited trader's loss once a second, and reads the other traders' profits once a day, in case they get a
+ * limit. Every router does so, so that no lost router takes with it what is known of a shard which is away.
  */
 public final class LossWatch {
     private static final long EVERY_NS = 1_000 * Time.MILLIS;
+    private static final long MINUTE_MICROS = 60_000_000;
     private static final long RETRY_NS = 20 * Time.MILLIS;
     /** A shard that has not answered by then counts as it last did. */
     private static final long PATIENCE_NS = 500 * Time.MILLIS;
@@ -28,23 +28,25 @@ public final class LossWatch {
     private static final long FIRST_PATIENCE_NS = 5_000 * Time.MILLIS;
 
     private final Loop loop;
-    private final int self;
     private final Supplier<Placement> placement;
     private final Supplier<ClusterFront> front;
     private final List<ShardProfits> shards = new ArrayList<>();
+    private final LossSaver saver;
     private Desk desk = Desk.EMPTY;
-    private List<String> limited = List.of();
+    private List<String> watched = List.of();
+    /** The day for which they were listed, or 0 if the desk has changed since. */
+    private long listedDayMicros;
+
     private Loop.@Nullable Timer next;
-    private CompletableFuture<?> saving = CompletableFuture.completedFuture(null);
     private long watchingSinceNs;
     private boolean checking;
 
-    /** The front is asked for only once some trader has the limit. */
-    public LossWatch(Loop loop, int self, Supplier<Placement> placement, Supplier<ClusterFront> front) {
+    /** The front is asked for only once some trader is watched. */
+    public LossWatch(Loop loop, Supplier<Placement> placement, Supplier<ClusterFront> front) {
         this.loop = loop;
-        this.self = self;
         this.placement = placement;
         this.front = front;
+        saver = new LossSaver(front);
     }
 
     /** A new limit, or a lifted breach, must have its count's start read before the trader's next fill. */
@@ -52,12 +54,8 @@ public final class LossWatch {
         boolean same = newer.hasSameTradersAs(desk) && newer.limits().equals(desk.limits());
         desk = newer;
         if (!same) {
-            limited = newer.traders().stream()
-                    .filter(trader ->
-                            !trader.broker() && newer.limitsOf(trader.name()).dailyLossMicros() != 0)
-                    .map(Trader::name)
-                    .toList();
-            if (!checking && (next != null || !limited.isEmpty())) {
+            listedDayMicros = 0;
+            if (!checking) {
                 checkIn(0);
             }
         }
@@ -67,19 +65,31 @@ public final class LossWatch {
         if (next != null) {
             next.cancel();
         }
-        next = limited.isEmpty() ? null : loop.schedule(delayNs, this::read);
-        if (next == null) {
+        next = loop.schedule(delayNs, this::check);
+    }
+
+    private void check() {
+        LossRule rule = LossRule.at(loop.wallMicros(), desk);
+        if (rule.dayMicros() != listedDayMicros) {
+            listedDayMicros = rule.dayMicros();
+            watched = desk.traders().stream()
+                    .filter(trader -> !trader.broker())
+                    .filter(trader -> desk.limitsOf(trader.name()).dailyLossMicros() != 0
+                            || !rule.hasOpeningFigures(trader.loss()))
+                    .map(Trader::name)
+                    .toList();
+        }
+        if (watched.isEmpty()) {
             shards.clear();
+            // Days begin on the minute.
+            checkIn((MINUTE_MICROS - rule.nowMicros() % MINUTE_MICROS) * 1_000);
+        } else {
+            read();
         }
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // A shard's failure leaves its last answer standing.
     private void read() {
-        if (!placement.get().replicasOf(0).contains(self)) {
-            shards.clear();
-            checkIn(EVERY_NS);
-            return;
-        }
         watchingSinceNs = shards.isEmpty() ? loop.nowNs() : watchingSinceNs;
         for (int number = shards.size(); number < placement.get().shards().size(); number++) {
             int shard = number;
@@ -87,7 +97,7 @@ public final class LossWatch {
         }
         checking = true;
         Desk asOf = desk;
-        List<String> traders = limited;
+        List<String> traders = watched;
         CompletableFuture<Boolean> read = new CompletableFuture<>();
         Loop.Timer patience = loop.schedule(PATIENCE_NS, () -> read.complete(false));
         CompletableFuture.allOf(
@@ -100,32 +110,24 @@ public final class LossWatch {
                 judge(asOf, traders);
             }
             checking = false;
-            checkIn(
-                    desk.hasSameTradersAs(asOf) && desk.limits().equals(asOf.limits())
-                            ? (judged ? EVERY_NS : RETRY_NS)
-                            : 0);
+            checkIn(listedDayMicros == 0 ? 0 : judged ? EVERY_NS : RETRY_NS);
         }));
     }
 
     /** Against the desk from before the reading, so that no count starts from profits that are older than it is. */
     private void judge(Desk asOf, List<String> traders) {
-        LossRule rule = LossRule.at(
-                front.get().clockMicros(),
-                asOf.limits().day(),
-                asOf.history().get(0).atMicros());
+        LossRule rule = LossRule.at(front.get().clockMicros(), asOf);
         List<LossCount.Step> steps = new ArrayList<>();
         for (String name : traders) {
             List<@Nullable Long> profits = new ArrayList<>();
             shards.forEach(shard -> profits.add(shard.of(name)));
-            Trader trader = asOf.trader(name);
-            LossCount before = trader == null ? null : trader.loss();
-            LossCount after = rule.next(before, asOf.limitsOf(name).dailyLossMicros(), profits);
-            if (!after.equals(before)) {
-                steps.add(new LossCount.Step(name, before, after));
+            LossCount saved = Objects.requireNonNull(asOf.trader(name)).loss();
+            LossCount count =
+                    rule.next(saver.latest(name, saved), asOf.limitsOf(name).dailyLossMicros(), profits);
+            if (!count.equals(saved)) {
+                steps.add(new LossCount.Step(name, saved, count));
             }
         }
-        if (!steps.isEmpty() && saving.isDone()) {
-            saving = front.get().save(Revision.UPKEEP, new DeskChange.CountLosses(steps));
-        }
+        saver.save(steps);
     }
 }

@@ -30,9 +30,9 @@ class LossRuleTest {
         LossRule rule = new LossRule(2_000, 1_000, 1);
 
         LossCount first = rule.next(null, 100, Arrays.asList(-700L, null));
-        assertThat(first).isEqualTo(new LossCount(1_000, List.of(-700L, LossCount.UNREAD), 0, 0));
+        assertThat(first).isEqualTo(new LossCount(1_000, List.of(-700L, LossCount.UNREAD), 0, 0, 0));
 
         assertThat(rule.next(first, 100, List.of(-810L, 900L)))
-                .isEqualTo(new LossCount(1_000, List.of(-700L, 900L), 2_000, 110));
+                .isEqualTo(new LossCount(1_000, List.of(-700L, 900L), 2_000, 110, 0));
     }
 }

@@ -33,6 +33,7 @@ public final class DeskBounds {
                         .filter(adjustment -> !adjustment.isUndo()) // Each has one at most, and a wrong one needs it.
                         .count());
         ContractRules.check(desk, change);
+        requireNewBreach(desk, change);
         checkRows(
                 "traders",
                 desk.traders().size(),
@@ -49,10 +50,21 @@ public final class DeskBounds {
     }
 
     static void checkStop(Desk desk, DeskChange change) {
+        requireNewBreach(desk, change);
         if (desk.stops().size() >= STOPS_MAX && !change.equals(new DeskChange.SetKill(Kill.DESK, true))) {
             throw new Refusal(
                     Refusal.Kind.UNAVAILABLE,
                     STOPS_MAX + " kills and revocations already wait for shard 0; the desk's own switch still works");
+        }
+    }
+
+    /** Every router finds a breach, and one record of it is enough. */
+    private static void requireNewBreach(Desk desk, DeskChange change) {
+        if (change instanceof DeskChange.BreachLossLimit breach) {
+            Trader trader = desk.trader(breach.trader());
+            if (trader != null && !trader.canBreach(breach.count())) {
+                throw new Refusal(Refusal.Kind.CONFLICT, "the breach is already in force, or has been lifted");
+            }
         }
     }
 
