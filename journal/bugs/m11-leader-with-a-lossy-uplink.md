@@ -7,3 +7,5 @@
 **Fix.** [What the leader's messages really wait for their replies](../quickest-leader.md#late-replies) is part of the same comparison.
 
 **Test.** `QuickestLeaderTest.aLeaderWithSlowLinksHandsOverOnceAndSaysWhy`, with loss towards the venue alone. Without the fix the leader stays.
+
+**A mistake in the fix.** If the last open child was settled while its venue had no session, the whole outage counted as a late reply. A venue that kept dropping sessions then moved the lead for nothing, which failed `LargeOrdersTest`. Such a silence no longer counts.

@@ -156,7 +156,8 @@ final class VenueHealth {
 
     void heard() {
         alarms.heard();
-        costSinceLookNs += unanswered > 0 && silenceIsLong ? silenceCostNs : 0;
+        // Without a session no reply can come, however near this router is.
+        costSinceLookNs += connected && unanswered > 0 && silenceIsLong ? silenceCostNs : 0;
         unanswered = 0;
         endedUnanswered = false;
     }
