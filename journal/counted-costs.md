@@ -57,3 +57,8 @@ The first runs left the feeds at their full rate while the last resting orders r
 With [the rules for crowds](sure-size-in-crowds.md), the rush's budgets were set 6% above one world's counts. `f835bfb9` then changed only how replicas recover, and the test failed: the rush went from 1.80 children to 1.99, and `desk-peak` from 2.97 to 2.79.
 Its parent, `cf77a8e5`, still has the earlier counts. So other draws alone can move a count by 10%, and an earlier rise of 4.5% needs no other cause.
 The rush's budgets are now 6% above the dearer world, so they catch a rise of 10% only in that one. The mean of several worlds would be a sharper guard.
+
+## The mean of small worlds
+
+We tried the mean of four seeds, each with 4 s of `desk-peak` or 2 s of the rush. It was not kept. An order was then charged 649 and 359 KB, against 373 and 208, probably because a router's start is shared among fewer orders.
+That would hide a rise in an order's own bytes. Counting from the first order on might mend it, and was not tried.

@@ -32,7 +32,14 @@ Of 0.81 queries an order, 0.21 were about takers that had already been heard fro
 | One crumb | 75.3 | 541 | 93.0 | 2.422 | 2.79 |
 | **Change by fewer queries alone** | -2.2 ± 0.8 | -50 ± 31 | -0.15 ± 0.31 | -0.002 ± 0.006 | -0.18 |
 
-We expected the p99 to rise, and cannot explain its fall. A prototype had measured +0.8 ± 1.2, so it may be chance.
+The fall of the p99 is probably chance. A prototype had measured +0.8 ± 1.2, and with the simulator's own syncs the p99 is 2 ms higher than with one crumb alone. Fewer queries save messages, and not time.
+
+These are all the changes together, with the simulator's own syncs:
+
+| Twelve seeds | p99, ms | p99.9 | `fillShare`, % | Surplus, cents | Children an order | Messages an order |
+|---|--:|--:|--:|--:|--:|--:|
+| 0.6.0 | 74.5 | 520 | 93.05 | 2.413 | 3.05 | 4.06 |
+| Change | -4.0 ± 0.8 | +8 ± 42 | -0.11 ± 0.22 | 0.000 ± 0.008 | -1.04 | -1.44 |
 
 On four seeds of `sick-venue` against 0.6.0, with one crumb too, the p99 of 3,588 ms changed by -157 ± 150, `fillShare` by -0.03 ± 0.13 points, and the surplus by +0.2 ± 0.4%.
 
