@@ -97,3 +97,9 @@ One seed of `desk-peak` ran for 15 timed seconds without its burst, with one cru
 - **The median is near its limit.** A child reaches its venue in 1.6 ms, where [a bare synced commit](router-time.md) takes 0.7 and the quietest run on record took 1.1.
 - **The p99 to a venue is four times the simulated one.** The busier routers paused for 7 to 14 ms about once a second, to collect garbage. That is the likely cause, but it was not isolated.
 - **The leader's thread has no hot spot.** In a profile on a crowded machine, orders took about 18% of it, venues' reports 18%, Raft with applying 19%, later decisions 9%, and feeds 10%.
+
+## The standing book
+One seed, 9001, was simulated for 25 timed seconds with no readers and no burst. 0.6.0 had a p99 of 111 ms, and the new code 88, which is 1.25 times the simulated peak's. It was not run on real processes.
+
+**Both runs failed the audit,** so neither time counts. 0.6.0 had 4,340 `late-final`, and the new code 4,095. Those that were printed are cancels at the end of the run, about 10 s late.
+In the new code's run, cedar held some 29,000 of the children, and got cancels at its message limit for over 10 s. The audit's allowance of 5.6 s assumes that the children are spread evenly over the venues. It was left as it is.
