@@ -104,4 +104,17 @@ The optimiser was busy throughout the backlog, and 10% of the leader's time was 
 |---|---|
 | The standby skips the replay | Kept. It was 0.2 s of that replay. |
 | The rehearsal goes on during the replay, to warm the leader's code | Not kept. Over four restarts at 300 orders a second, the first acknowledgement came after 6.7 to 8.8 s, against 6.2 to 7.0. The host withheld 71 s against 9, so this shows only that there was no large gain. |
-| More compiler threads where a router has eight cores or more | Not run. It needs a quiet machine with cores to spare. |
+| More compiler threads where a router has eight cores or more | Not kept. One run with four is below. It needs a quiet machine with cores to spare. |
+
+Later runs of the same four restarts raise a doubt about `MaxTenuringThreshold=0`, which came in between. They ran in this order on a busy machine, and their audits were clean.
+The load does much the same work in each, so its CPU may show a slower machine, or only more repeats.
+
+| Code | First acknowledgement, s | Refused | The load's µs an order |
+|---|--:|--:|--:|
+| `853b3236`, with a threshold of 0 | 9.2 to 10.5 | 12,002 | 7,221 |
+| That, with four compilers | 7.9 to 9.0 | 1,458 | 3,070 |
+| `853b3236` again | 8.2 to 9.6 | 5,658 | 4,155 |
+| `1c7f3f49`, with a threshold of 1 | 6.9 to 8.1 | 864 | 2,314 |
+| `853b3236` with a threshold of 1 | 6.4 to 7.2 | 1,206 | 2,415 |
+
+That is not proof. Alternating runs of `outage` on a quiet machine would settle it.
