@@ -66,7 +66,7 @@ def test_the_terms_of_a_worked_order_have_the_apis_names() -> None:
     cluster = Cluster(1)
 
     async def bot(client: Client) -> None:
-        await client.submit("A", "sell", 100, "0.4", "gtc", stop_price=0.45, display_size=10, slice_ms=1000)
+        await client.submit("A", "sell", 100, "0.4", "gtc", stop_price="0.45", display_size=10, slice_ms=1000)
 
     play(cluster, bot)
     assert [cluster.last_order[name] for name in ("stopPrice", "displaySize", "sliceMs")] == ["0.45", 10, 1000]
