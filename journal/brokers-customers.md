@@ -66,6 +66,8 @@ Samples of the stacks showed the orders' share in RocksDB's `get`, one for each 
 
 ## Checks
 
+[A first test as a broker](bugs/brokers-first-test.md) lists what it found.
+
 `CustomersTest` gives each of 3,000 customers a twin who is an ordinary trader. Results change, fills are busted, and the ledger is restored or copied in the middle of sweeps. Each pair must end with the same settlements, totals and statement.
 Its first version failed by itself: its span began in the very microsecond of one twin's trade.
 

@@ -14,16 +14,19 @@
 
 ## What held
 
-Each of these was one run, on three routers and two shards.
+Each of these was one run, on two shards and up to three routers.
 
 - 44 odd accounts kept their own positions, pages, fills and settlements over HTTP, and the Python client gave each name back whole.
 - 6,000 customers' positions met 843 busts, seven results, two routers' kills, a kill of all and an added shard. A reader that moved between routers got 34,499 rows, each once, and their sums matched the fills.
 - Of 40 changes of role that raced an order or an adjustment, half of them by sheet, none left a position of the wrong kind.
 - A lost fill was booked to one account. Restores then brought it back and lost it again, and each time positions and settlements counted it once.
+- A cursor stayed valid while its contract retired and its name was freed, and one whose rows had been dropped got 409.
 - With one shard away, settlements, fills and positions got 503.
 - In a flood, 98.5% of a broker's orders were refused, and 98.2% of two flooding traders'. A quiet trader lost none of 38.
 
 ## Left as it is
 
+- [Settlements still count what a dropped copy paid](settlements-of-a-dropped-copy.md), where a pick leaves positions in doubt.
+- Undoing an adjustment from before a trader became a broker gave it a position with no account. No order or new adjustment could close that, and its result paid it. The known issues have it.
 - The desk's message rate does not bind a broker. One figure cannot suit both a person and two million customers, `/v1/me` shows the rate that is in force, and a broker's own limit binds it.
 - The first close after a takeover visits all of its broker's open orders. That costs time once, and gives no wrong answer.

@@ -122,7 +122,7 @@ public final class PositionRewind {
         if (!lost.isEmpty() || !all) {
             String doubt = "the dropped copy of the desk had freed the names of "
                     + DeskSteps.named(lost.stream().map(FreedName::name).toList(), all)
-                    + ", and this shard no longer has those positions. Their sizes are missing, and the traders' totals count what"
+                    + ", and this shard no longer has those positions. Their sizes are missing, and the traders' totals and settlements count what"
                     + " that copy paid, so it takes no order and shows no position. Book any difference with 'crossvenue admin adjust',"
                     + " and then run: crossvenue admin reopen --positions-checked";
             positions.afterPicks = positions.afterPicks.withDoubt(doubt);

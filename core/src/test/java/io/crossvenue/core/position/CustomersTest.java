@@ -2,6 +2,7 @@ package io.crossvenue.core.position;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
@@ -28,6 +29,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 class CustomersTest {
     private static final int CROWD = 3 * Sweeps.SLICE;
@@ -148,6 +151,22 @@ class CustomersTest {
 
         assertThatThrownBy(() -> books.ledger.positions().afterPicks().requireNoDoubt())
                 .hasMessageContaining("no longer has those positions");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/settlements-of-a-dropped-copy.md",
+            withExceptions = MultipleFailuresError.class)
+    void whatTheDroppedCopyPaidIsTakenBackEvenIfTheyWereTooManyToKeep() {
+        int customers = FreedPositions.CUSTOMERS_MAX + 1;
+        forkAndPick(customers);
+        books.apply(new PositionCommand.PositionsChecked("ops"));
+
+        long cash =
+                books.settlements().stream().mapToLong(Settlement::cashMicros).sum();
+
+        // Nothing while their sizes are missing, or else what the picked copy pays.
+        assertSoftly(promise -> promise.assertThat(cash).isIn(0L, customers * 500_000L));
     }
 
     @Test
