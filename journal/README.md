@@ -145,6 +145,7 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [One cycle, and a majority that is sent to first](cycle.md)
 - [A second thread for a leader](second-thread.md)
 - [A busy leader commits between its tasks](commits-between-tasks.md)
+- [What an order costs, thread by thread](cost-of-an-order.md)
 - [Applying each command fewer times](applying-once.md)
 - [A leader adopts its own results](adopting-results.md)
 - [The collector, and allocation](collector-and-allocation.md)
