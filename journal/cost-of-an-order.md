@@ -40,4 +40,34 @@ Applying commands is half of the thread, and positions are a third of that. The 
 | A cheaper record in the venues | Not built. Its JSON is a tenth of their engines, and no other part of the lab's own code is larger. |
 
 ## Against 0.6.0
-RESULTS
+`853b3236`, which has all of 0.7.0's speed work up to then, took turns with `4ab8474e` on one virtual machine with 32 AMD EPYC cores. `order-path` had cores 0 to 11, and `desk-peak` ran beside it on 16 to 27, for 35 timed seconds.
+After 30 s of warm-up, `order-path` rose in steps of 10 s, which is shorter than the 30 s that the target names. No run was left out, and **all twelve audits were clean.**
+Each cell has the p50 / p99 to done in ms, and the routers' µs for each order offered. "Withheld" is how long the machine's cores waited for the host's.
+
+| Seed | Code | 4,000 a second | 6,000 | 8,000 | 10,000 | 12,000 | Refused; elections | Withheld, s |
+|---|---|--:|--:|--:|--:|--:|--:|--:|
+| 690101 | 0.6.0 | 29 / 130 | 49 / 153; spoilt | 3,002 / 11,969; 1,116 | | | 31,384; 2 | **46** |
+| | Now | 10 / 39 | 12 / 40; 1,064 | 15 / 50.4; 853 | 33 / 139; 724 | 115 / 8,107; 632 | 3,880; 1 | 2 |
+| 690102 | 0.6.0 | 22 / 111 | 50 / 1,315; 1,354 | 257 / 13,143; 1,109 | | | 20,662; 1 | **15** |
+| | Now | 10 / 27 | 12 / 35; 1,068 | 12 / 48; 829 | 19 / 83; 710 | 26 / 128; 630 | 0; 0 | 1 |
+| 690103 | 0.6.0 | 14 / 59 | 30 / 123; 1,406 | 60 / 247; 1,082 | | | 0; 0 | 1 |
+| | Now | 10 / 26 | 11 / 34; 1,055 | 13 / 48; 840 | 18 / 83; 703 | 29 / 111; 629 | 0; 0 | 3 |
+
+CPU was summed over live threads, so it is spoilt where the rehearsal's thread ended within a step. That is so for most runs at 4,000.
+
+| `desk-peak` | Code | To a venue, p50 / p99 | To done, p50 / p99 / p99.9 | Routers' cores | `ioc` size filled | Surplus, cents | Children; messages an order |
+|---|---|--:|--:|--:|--:|--:|--:|
+| 690101 | 0.6.0 | 5.2 / 31 | 31 / 132 / 592 | 4.60 | 92.7% | 2.416 | 2.81; 3.64 |
+| | Now | 2.2 / 15 | 21 / 87 / 485 | 3.95 | 92.4% | 2.421 | 2.11; 2.70 |
+| 690102 | 0.6.0 | 4.1 / 24 | 27 / 121 / 524 | 4.63 | 94.1% | 2.375 | 2.93; 3.79 |
+| | Now | 2.1 / 17 | 21 / 85 / 626 | 3.90 | 94.2% | 2.406 | 2.16; 2.77 |
+| 690103 | 0.6.0 | 2.8 / 24 | 23 / 112 / 450 | 4.18 | 93.2% | 2.407 | 2.87; 3.72 |
+| | Now | 2.0 / 18 | 20 / 91 / 560 | 3.76 | 92.9% | 2.385 | 2.12; 2.75 |
+
+**Only seed 690103 is a fair pair,** since the host withheld much more from 0.6.0's other runs. No `desk-peak` run refused an order.
+
+- **The rate about doubled.** The p99 stayed under 50 ms at 6,000 a second in all three runs, and at 8,000 in two. 0.6.0 missed it at 4,000, so its own limit was not found. The outbox was not run.
+- **CPU for each order fell to 0.75, which misses the target of 0.5.** At 6,000 a second, 313 of the 351 µs saved were the audit trail's. The shards' threads fell from 540 to 497, and the logs rose from 56 to 76, as a router with room makes more entries.
+- **The collector's CPU did not fall.** It was 37 µs against 17 at 6,000 a second, and 18 in both at 8,000. So these runs show no gain from its new options, which were chosen on overloaded cores.
+- **`desk-peak` took 0.90 of the cores, which misses 0.75.** Its median to a venue fell from 2.8 ms to 2.0.
+- At 12,000 a second the routers and the lab used 10 of the 12 cores. One run had an election and refused orders there.
