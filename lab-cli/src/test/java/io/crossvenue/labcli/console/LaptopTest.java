@@ -78,6 +78,19 @@ class LaptopTest extends ConsoleFixture {
     }
 
     @Test
+    void aStopPriceADisplayAndASliceAreShownWhole() {
+        openContract(0, CLUSTER.key(3), "C3");
+        browser.click("#ticket-options summary");
+        browser.click("#ticket [value=gtd]");
+
+        browser.type("#ticket-stop input", "0.6525");
+        browser.type("#ticket-display input", "25000");
+        browser.type("#ticket-slice input", "1.5 min");
+
+        browser.seesWhole("#ticket-options .fields input, #ticket-options .fields span, #send");
+    }
+
+    @Test
     void everyKillSwitchAndTheAlertsAreInView() {
         for (int contract = 10; contract < 16; contract++) {
             operate("PUT", "/v1/admin/kills", Map.of("scope", "contract", "name", "C" + contract, "on", true));
