@@ -27,3 +27,12 @@ A new limit or a lifted breach is read at once, and not at the next second. Othe
 
 ## Not measured
 The cost with very many limited traders. Each watching router decodes all their positions once a second on a worker, and the day's start saves one revision with a row for each trader.
+
+## Under the campaign's faults
+The campaign does not yet draw the limit. With it set by hand, 24 of 24 seeds passed at $150, 29 of 30 at $20, and 39 of 39 at a draw of $20, $150 or $2,000.
+Seed 730115 failed at $20 with `price-passed-over`. An `ioc` order was cancelled 4 ms after it was acknowledged, and its trader's next order was refused for a breach. So the breach very likely cancelled it, rightly.
+The audit excuses a kill switch there, but its records name no breach. It needs them before the campaign can draw the limit. No check of the audit judges a breach itself.
+
+## On real processes
+On three routers and two shards, a fall in the market breached a limit of $200. The trader's bid and opening stop were cancelled, and its closing stop stayed. The breach outlasted a restart of all routers, and `admin unkill trader` lifted it.
+That command answers "No kill switch is on.", and does not mention the breach.
