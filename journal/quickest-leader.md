@@ -57,3 +57,6 @@ At first it could still move back, when a leader had a few seconds that were wor
 The figure is now the worst venue's, without the one that has been late most often. So one sick venue moves nothing, and two at once cost a trial.
 
 The second version still kept the lead for the 20 s of a run on a noisy machine, with five bad seconds in ten at best. A second that would have saved 40 ms now counts twice. That also replaces a leader that is 70 ms away within 5 s, where it took over 6. In the next real run the lead moved after 5.4 s, with a clean audit.
+
+Counting a second twice exposed an older flaw. An idle log's figure was 0, which passed for the quickest disk. With every disk at 300 ms and few entries, the leader synced in a second in which a follower did not, and three such seconds moved the lead to an equally slow router.
+`ContractLifeTest` failed on that. The router that would take over is now judged by its disk's last figure. The leader is still judged by the present second, so one slow sync on an idle desk moves nothing.

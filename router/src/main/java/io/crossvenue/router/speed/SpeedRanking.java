@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.IntToLongFunction;
 
 /**
  * Which of a shard's replicas would be slow leaders. One is slow if, in half of the last ten seconds, the same other
@@ -22,6 +23,9 @@ public final class SpeedRanking {
     /** For each pair of a slower and a quicker router, two bits for each recent second, which say how often it counts. */
     private final Map<List<Integer>, Integer> outrun = new HashMap<>();
 
+    /** By router, the last figure for its disk. An idle log says nothing of its disk, so it makes no router the quicker. */
+    private final Map<Integer, Long> lastSyncNs = new HashMap<>();
+
     /** By slow router, the latest reason. */
     private final Map<Integer, String> slow = new HashMap<>();
 
@@ -30,6 +34,8 @@ public final class SpeedRanking {
     /** Takes one second's figures, of any routers. */
     public void add(Map<Integer, SpeedMessage.Figures> figures, List<Integer> replicas) {
         latest = figures;
+        figures.forEach(
+                (router, each) -> lastSyncNs.merge(router, each.syncNs(), (last, now) -> now == 0 ? last : now));
         outrun.replaceAll((pair, seconds) -> aSecondLater(seconds, 2));
         outrun.values().removeIf(seconds -> seconds == 0);
         for (int router : replicas) {
@@ -64,8 +70,11 @@ public final class SpeedRanking {
     }
 
     private void compare(int router, int other, List<Integer> replicas) {
-        OptionalLong own = commitNs(router, replicas);
-        OptionalLong theirs = commitNs(other, replicas);
+        OptionalLong own = commitNs(
+                router,
+                replicas,
+                each -> Objects.requireNonNull(latest.get(each)).syncNs());
+        OptionalLong theirs = commitNs(other, replicas, each -> lastSyncNs.getOrDefault(each, 0L));
         if (own.isEmpty() || theirs.isEmpty()) {
             return;
         }
@@ -94,7 +103,7 @@ public final class SpeedRanking {
     }
 
     /** Until the router's own disk has an entry, and enough others to make a majority. */
-    private OptionalLong commitNs(int router, List<Integer> replicas) {
+    private OptionalLong commitNs(int router, List<Integer> replicas, IntToLongFunction syncNs) {
         SpeedMessage.Figures own = latest.get(router);
         if (own == null) {
             return OptionalLong.empty();
@@ -103,9 +112,8 @@ public final class SpeedRanking {
                 .filter(other ->
                         replicas.contains(other.getKey()) && own.roundTripsNs().containsKey(other.getKey()))
                 .mapToLong(other -> Math.max(
-                        own.syncNs(),
-                        own.roundTripsNs().getOrDefault(other.getKey(), 0L)
-                                + other.getValue().syncNs()))
+                        syncNs.applyAsLong(router),
+                        own.roundTripsNs().getOrDefault(other.getKey(), 0L) + syncNs.applyAsLong(other.getKey())))
                 .sorted()
                 .skip(Math.max(0, replicas.size() / 2 - 1))
                 .findFirst();
