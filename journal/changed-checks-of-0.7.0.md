@@ -98,3 +98,10 @@ A fifth, who wrote none of them, read those that came with icebergs, slices, sto
 | `RandomRestoresTest` after a pick | Rightly replaced, by this reader. It demanded that the dropped copy's breach be lost. The picked desk must now have exactly the breaches of both copies, and every other part of a count is compared as before. The new draws also made two forks in which no operator of the kept copy had a key left. The product then lets in the other copy's, by design, and the test now allows just those. |
 | `IcebergTest`: an idle iceberg may be planned twice in 3 s | Left so. The stricter form was never committed. The fault that it guards against, a look in each round, makes twelve plans. |
 | `LossLimitTest` waits a second more for a breach | Rightly relaxed. The limit is promised to be checked about once a second, and the test had allowed 100 ms. |
+
+A sixth, who wrote neither, read the two that came with added shards. Nobody else has checked the mends.
+
+| Check | Verdict |
+|---|---|
+| `CampaignTest` lists `FORGOTTEN_SHARD_FOUND` in `RARER` | No weaker, since the event is new and no other left the list of those required. The test that the entry cites did not count the event, and now does. |
+| `RandomHistory` turns some draws of `AddKey` into `OpenShard` | Weaker, and mended. About a quarter of the keys were gone. Those draws now add the key and open the shard in one revision. Its contracts still name no shard, so these histories say nothing of where one trades. |

@@ -30,7 +30,18 @@ Rates of orders were not used: a new contract's future rate is unknown, and a wh
 
 ## A restore that forgets
 
-**A contract's shard.** The contract may be listed again elsewhere, where no forgotten order has its name. So while any shard has forgotten orders, a front asks it before it submits an order for a contract that names its shard. That costs nothing until a loss.
+**A contract's shard.** The contract may be listed again elsewhere, where no forgotten order has its name. A pick can do the same to orders that are still kept. So a front asks every other shard before it enters an order in a contract that names its shard, unless that shard is **clear** of the contract:
+one of its replicas has said, at a desk that already had the contract where it is now, that it has no loss, no unnamed order and no recent pick. That word comes from the replica's log, so a follower may give it, and it stays true while the shard is away.
+The asked shard applies its whole rule, unnamed orders included. A repeat of an order that the present shard has is answered whatever the others say.
+
+| Option | Why not, or why |
+|---|---|
+| Ask only shards that have said that they named forgotten orders | The first version. Silence counted as no, so a restarted front let a repeat through, and so did any order that its shard could not name. |
+| Ask unless the other shard's leader is in reach and clear | Any shard's failover would stop orders on all the others. |
+| Mark the contract when it is listed | Shard 0 would have to know every shard's doubts, and listings would wait for the venues. |
+| **Remember the last desk at which each shard was clear** | It costs no call until a loss. The price: while a shard is down, contracts that are listed meanwhile do not trade. A router that restarts then refuses all that name a shard, unless it reaches a replica whose desk is current. |
+
+A forked desk has one version whichever copy a shard follows, so no word counts at it. The first form of the fix missed that, and the pick's test found it.
 
 **A whole shard.** If only that shard traded since the backup, no other sees a loss.
 
@@ -38,11 +49,11 @@ Rates of orders were not used: a new contract's future rate is unknown, and a wh
 |---|---|
 | List added shards in the cluster's file | It is safe only if an operator remembers, and needs the file on every router. |
 | After any start with no witness, refuse undated orders on new contracts | Every power cut would refuse plain HTTP clients for a week, and the forgotten children would stay live. |
-| Log on as each of the 64 possible shards | Too many logons for a real venue, at every power cut. |
-| **Log on as the next three, and go on while they have children** | A shard that is found is added again, and the existing check names and cancels its children. |
+| Log on as each of 64 possible shards | Too many logons for a real venue, at every power cut. |
+| Log on as the next three, and go on while they have children | The first version. It missed a shard behind three idle ones. |
+| **Allow eight added shards, and log on as each** | A shard that is found is added again, and the existing check names and cancels its children. Each start with no witness costs up to eight logons and lists at each venue. |
 
-What this leaves: a forgotten shard behind three that never traded at any venue, or a backup from before the first start; a restarted front that reaches no replica of the shard with the forgotten orders; and orders beyond the 250,000 that a shard names, if their contract is listed again on another shard.
-Adding the shards again and listing each contract where it was closes all of these, and the runbook says to.
+What this leaves: a first start searches only once shard 0 has found a loss, which is [an open bug](bugs/shard-forgotten-by-a-first-start.md). And a logon that a venue refuses, or ignores for 4 s, while it takes shard 0's, ends the search there. A venue that gives out sessions one by one answers just so for a shard that never was.
 
 ## Measured
 

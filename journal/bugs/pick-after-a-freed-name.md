@@ -40,6 +40,7 @@ These histories have adjustments but no fills, and the comparison left out costs
 - **Fills under a name that was listed again.** They are real, but of another market. They keep the name only if the picked copy has freed it too, and lists one of the same symbols under it. Otherwise they move to a name such as `RAIN.dropped-1`, which hashes to the same shard, so an operator can list it and give it a result. Later fills and busts of those orders follow them.
 - **A shard that learned of the freeing from a whole copy** knows only between which revisions it came. If the fork lies between them too, the dropped copy's history says how often each name was freed after it.
 - **Rows that are gone, or cannot be dated.** That is so beyond the bound, for a name freed before the upgrade, and where history is abridged or has dropped the fork. The shard refuses new orders and reads of positions until `admin reopen --positions-checked`. It refuses all of them, because every answer carries the lasting totals, and the rows that would name the traders are gone. Lifting the kill switch was rejected as the operator's word, since that follows every pick.
+- **Which shard doubts.** The lost rows named the shard too. It was first guessed from the picked copy or the name's hash, so an added shard could miss its own loss. Now every shard doubts, unless the name had retired before the fork or is placed by its hash.
 
 `admin copies` no longer names freed contracts before a pick. Most now come back exactly, and only each shard knows what it still keeps.
 

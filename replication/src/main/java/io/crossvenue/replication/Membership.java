@@ -19,8 +19,8 @@ import java.util.stream.IntStream;
 public record Membership(int self, List<Address> routers, int shards, int replicas, int founders) {
     public static final int ROUTERS_MAX = 64;
 
-    /** No shard can be added to so many. */
-    public static final int GROWN_SHARDS_MAX = 64;
+    /** After a restore, only a logon as each possible shard shows whether it was forgotten. So this must stay small. */
+    public static final int ADDED_SHARDS_MAX = 8;
 
     public Membership {
         routers = List.copyOf(routers);

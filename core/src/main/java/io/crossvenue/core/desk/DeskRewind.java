@@ -75,6 +75,12 @@ public final class DeskRewind {
                 .toList();
     }
 
+    /** Of one from {@link #freedThrough}. The picked copy may lack the contract, or have listed its own on another shard. */
+    public boolean knowsShardOf(FreedName freed) {
+        Retired row = freed.retirement();
+        return row.atMicros() != 0 || (row.shard() == null && picked.knowsContract(row.contract()));
+    }
+
     /** Where the dropped copy has undone an adjustment from before the fork. That comes back as the position's latest trade. */
     Set<String> undoneIn() {
         Set<String> names = dropped.adjustments().notIn(picked.adjustments()).stream()

@@ -52,6 +52,9 @@ public interface History {
 
     boolean anyForgotten();
 
+    /** Whether a restore or a pick may have undone a listing on this shard, so that its orders' repeats now go to another. */
+    boolean mayHaveHadOthersContractsSince(long micros);
+
     /** Whether a venue's word has left this mark of {@link LostFills}. */
     boolean hasLostFillsMark(long mark);
 

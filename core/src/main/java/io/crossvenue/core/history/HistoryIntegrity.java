@@ -49,6 +49,7 @@ public final class HistoryIntegrity implements History {
     private ForgottenOrders forgotten;
     private ForgottenOrders lostFills;
     private long unnamedMicros;
+    private long lastPickMicros;
     private OutageState outages;
     private @Nullable DoubtedCancel doubtedCancel;
 
@@ -86,6 +87,7 @@ public final class HistoryIntegrity implements History {
         lostFills = ForgottenOrders.of(state.lostFills());
         unnamedMicros = state.unnamedMicros();
         outages = state.outages();
+        lastPickMicros = state.lastPickMicros();
         doubtedCancel = state.doubtedCancel();
         state.cancels().forEach(this::remember);
     }
@@ -109,7 +111,8 @@ public final class HistoryIntegrity implements History {
                 null,
                 lostFills,
                 doubtedCancel,
-                outages);
+                outages,
+                lastPickMicros);
     }
 
     @Override
@@ -157,6 +160,17 @@ public final class HistoryIntegrity implements History {
     @Override
     public boolean anyForgotten() {
         return !forgotten.isEmpty();
+    }
+
+    @Override
+    public boolean mayHaveHadOthersContractsSince(long micros) {
+        return anyForgotten()
+                || restart.closed()
+                || Math.max(unnamedThroughMicros(), lastPickMicros) > Math.max(0, micros);
+    }
+
+    public void copyDropped(long atMicros) {
+        lastPickMicros = atMicros;
     }
 
     @Override

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param routers likewise
  * @param lostFills as {@code forgotten}, with each {@link LostFills#mark} for a tag
  * @param doubtedCancel the latest one, until a leader has judged it
+ * @param lastPickMicros when a pick last dropped this shard's copy of the desk, or 0
  */
 public record HistoryState(
         long beganMicros,
@@ -46,7 +47,8 @@ public record HistoryState(
         @Nullable Object routers,
         List<Long> lostFills,
         @Nullable DoubtedCancel doubtedCancel,
-        OutageState outages) {
+        OutageState outages,
+        long lastPickMicros) {
     public static final HistoryState NONE = new HistoryState(
             0,
             0,
@@ -65,7 +67,8 @@ public record HistoryState(
             null,
             List.of(),
             null,
-            OutageState.NONE);
+            OutageState.NONE,
+            0);
 
     public HistoryState {
         lostFills = Objects.requireNonNullElse(lostFills, List.of());

@@ -122,6 +122,9 @@ final class DeskRevisions {
             ledger.positions().beginKeepingFreed(before.revision());
         }
         DeskRewind toFork = DeskSteps.rewind(before, next, news);
+        if (toFork != null && ledger.rules().atLeast(LedgerRules.FROM_0_7)) {
+            ledger.integrity().copyDropped(atMicros);
+        }
         PositionRewind rewind = toFork == null ? null : new PositionRewind(ledger.positions(), toFork);
         Desk last = rewind == null ? before : rewind.takeBack();
         int followed = next.past().lastSharedWith(before.past());

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -30,7 +31,8 @@ public final class Relisting {
     /** The working orders that a change ends. A revision of the first release ended none, and must replay so. */
     static List<Order> displaced(OrderTable orders, Desk before, Desk after, Revision newest) {
         Set<String> replaced = after.contractsChangedSince(before).stream()
-                .filter(name -> replaces(before, before.contract(name), after.contract(name)))
+                .filter(name -> replaces(before, before.contract(name), after.contract(name))
+                        || moves(before.contract(name), after.contract(name)))
                 .collect(Collectors.toSet());
         if (newest.parentHash() == 0 || replaced.isEmpty()) {
             return List.of();
@@ -39,6 +41,11 @@ public final class Relisting {
                 .filter(order ->
                         order.stop() == null && replaced.contains(order.key().contract()))
                 .toList();
+    }
+
+    /** Only a pick can do that. */
+    private static boolean moves(@Nullable Contract old, @Nullable Contract next) {
+        return old != null && next != null && !Objects.equals(old.shard(), next.shard());
     }
 
     /** Whether the contract loses a listing, or has one with another symbol or side. A new venue changes nothing. */

@@ -115,7 +115,7 @@ public final class PositionRewind {
         Set<String> keptNames = kept.stream().map(row -> row.freed().name()).collect(Collectors.toSet());
         Set<String> sure = rewind.timesFreed(keptAfter).keySet();
         List<FreedName> lost = rewind.freedThrough(keptAfter).stream()
-                .filter(each -> positions.isOfShard(each.retirement()))
+                .filter(each -> positions.isOfShard(each.retirement()) || !rewind.knowsShardOf(each))
                 .filter(each -> sure.contains(each.name()) || !keptNames.contains(each.name()))
                 .toList();
         boolean all = keptAfter <= rewind.shared() || (rewind.knowsFork() && rewind.namesAllFreed(keptAfter));
@@ -129,6 +129,7 @@ public final class PositionRewind {
             alerts.add(doubt);
         }
         return lost.stream()
+                .filter(each -> positions.isOfShard(each.retirement()))
                 .map(each -> new Row(0, 0, each, List.of(), List.of(), List.of()))
                 .toList();
     }

@@ -89,11 +89,13 @@ final class RandomHistory {
                 new DeskChange.WithdrawFee(
                         venue.name(), any(venue.announcedAfter(atMicros)).fromMicros());
             case 4 -> Desks.trader(trader, random.nextBoolean());
-            case 5 ->
-                desk.revision() % 4 == 0
-                        ? new DeskChange.OpenShard(
-                                new AddedShard(2 + desk.addedShards().size(), false))
-                        : new DeskChange.AddKey(trader, "key-" + atMicros);
+            case 5 -> {
+                DeskChange key = new DeskChange.AddKey(trader, "key-" + atMicros);
+                AddedShard shard = new AddedShard(2 + desk.addedShards().size(), false);
+                yield desk.revision() % 4 == 0
+                        ? new DeskChange.Together(List.of(key, new DeskChange.OpenShard(shard)))
+                        : key;
+            }
             case 6 -> new DeskChange.RevokeKey(trader, "");
             case 7 ->
                 new DeskChange.SetLimits(

@@ -52,8 +52,10 @@ class RandomRestoresTest {
     @Test
     void theHistoriesHoldEveryKindOfChange() {
         Set<Class<?>> kinds = new HashSet<>(CARRIERS);
-        seeds().forEach(seed -> history(seed, 2, REVISIONS)
-                .forEach(each -> kinds.add(each.change().getClass())));
+        seeds().forEach(seed -> history(seed, 2, REVISIONS).forEach(each -> {
+            kinds.add(each.change().getClass());
+            DeskChanges.each(each.change(), DeskChange.OpenShard.class).forEach(part -> kinds.add(part.getClass()));
+        }));
 
         assertThat(kinds).containsExactlyInAnyOrder(DeskChange.class.getPermittedSubclasses());
     }

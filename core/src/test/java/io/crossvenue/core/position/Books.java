@@ -57,7 +57,7 @@ final class Books {
     /** As an archive would give them back. */
     private final Map<Long, Order> orders = new LinkedHashMap<>();
 
-    Ledger ledger = new Ledger(new OrderIds("X", 0), this::store);
+    Ledger ledger;
     private long nowMicros;
     private long removedMicros;
 
@@ -66,6 +66,12 @@ final class Books {
     }
 
     Books(LedgerRules rules) {
+        this(rules, 0);
+    }
+
+    /** The cluster was made with one shard, which has the contract. */
+    Books(LedgerRules rules, int shard) {
+        ledger = new Ledger(new OrderIds("X", shard), this::store);
         change(new DeskChange.Together(List.of(
                 new DeskChange.PutVenues(VENUES.stream()
                         .map(name -> new VenueTerms(name, Finality.ORDERED, 100, 100, 0, Fees.FREE))

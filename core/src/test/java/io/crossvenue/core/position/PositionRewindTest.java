@@ -3,6 +3,7 @@ package io.crossvenue.core.position;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crossvenue.core.desk.AddedShard;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
@@ -116,6 +117,21 @@ class PositionRewindTest {
         books.pick(fork, OTHER_EDIT);
 
         assertInDoubt("names of C,");
+    }
+
+    @Test
+    void anAddedShardIsInDoubtOfALostNameThatThePickedCopyNeverHad() {
+        books = new Books(LedgerRules.FROM_0_6, 1);
+        books.change(new DeskChange.OpenShard(new AddedShard(1, false)));
+        Desk fork = books.ledger.desk();
+        books.change(new DeskChange.PutContracts(List.of(new Contract("D", "", List.of()).onShard(1))));
+        books.change(ending("D"));
+        books.change(new DeskChange.FreeNames(List.of("D")));
+        books.upgrade(LedgerRules.CURRENT);
+
+        books.pick(fork, OTHER_EDIT);
+
+        assertInDoubt("names of D,");
     }
 
     private void assertInDoubt(String names) {

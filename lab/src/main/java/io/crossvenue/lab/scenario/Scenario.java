@@ -236,8 +236,8 @@ public record Scenario(
             ownShards = Objects.requireNonNullElse(ownShards, List.of());
             Bounds.require(Set.copyOf(ownShards).size() == ownShards.size(), "ownShards names a contract twice");
             Bounds.require(
-                    ownShards.isEmpty() || shards + ownShards.size() <= Membership.GROWN_SHARDS_MAX,
-                    "ownShards would make more than " + Membership.GROWN_SHARDS_MAX + " shards");
+                    ownShards.size() <= Membership.ADDED_SHARDS_MAX,
+                    "ownShards may name at most " + Membership.ADDED_SHARDS_MAX + " contracts");
             Bounds.within("routers", routers, 1, 64);
             Bounds.within("shards", shards, 1, 1024);
             Bounds.within("spares", spares, 0, routers - 1);

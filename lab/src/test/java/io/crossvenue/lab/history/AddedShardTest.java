@@ -3,13 +3,16 @@ package io.crossvenue.lab.history;
 import static io.crossvenue.lab.history.Routers.ANN;
 import static io.crossvenue.lab.history.Routers.RESTING;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.cancel.Lease;
 import io.crossvenue.core.cancel.OrderSelection;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.Kill;
+import io.crossvenue.core.desk.OwnRows;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.core.order.OrderKey;
@@ -19,6 +22,9 @@ import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.Stop;
 import io.crossvenue.replication.Placement;
 import io.crossvenue.replication.placement.PlacementPlanner;
+import io.crossvenue.router.ArchiveOptions;
+import io.crossvenue.router.RouterEvent;
+import io.crossvenue.router.call.Timing;
 import io.crossvenue.router.front.Cursor;
 import io.crossvenue.router.front.Front;
 import io.crossvenue.router.node.Router;
@@ -34,6 +40,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Shards that are added to real routers. The venue lists C0 to C99. */
 class AddedShardTest {
@@ -189,7 +196,7 @@ class AddedShardTest {
 
     /** Only the forgotten shard has traded since the backup, so no other can tell that anything was lost. */
     @ParameterizedTest
-    @ValueSource(ints = {1, 3})
+    @ValueSource(ints = {1, 3, 8})
     void aRestoreThatForgetsAShardFindsItAtTheVenue(int added) {
         start(1, 3);
         List<Storage.Image> backups = backUp();
@@ -203,6 +210,7 @@ class AddedShardTest {
         restore(backups);
 
         routers.await(() -> routers.liveAtVenue() == 0);
+        assertThat(routers.count(RouterEvent.FORGOTTEN_SHARD_FOUND)).isPositive();
         assertNoRepeatOnShard0();
     }
 
@@ -220,12 +228,192 @@ class AddedShardTest {
         assertNoRepeatOnShard0();
     }
 
+    @Test
+    void aRestoreOfTheFoldersThatInitMadeFindsAForgottenShard() {
+        start(1, 3);
+        routers.trade("on shard 0", 7);
+
+        restoreInitsFoldersAfterATradeOnAnAddedShard();
+
+        assertNoRepeatOnShard0();
+    }
+
+    @Test
+    @ExpectedToFail("It looks like a first start. See journal/bugs/shard-forgotten-by-a-first-start.md")
+    void andSoItDoesIfShard0NeverTraded() {
+        start(1, 3);
+
+        restoreInitsFoldersAfterATradeOnAnAddedShard();
+
+        assertNoRepeatOnShard0();
+    }
+
+    private void restoreInitsFoldersAfterATradeOnAnAddedShard() {
+        routers.addShard(false);
+        list(1);
+        trade(NEW);
+        routers.runFor(90_000);
+
+        routers.nodes.forEach(node -> node.machine.powerOff());
+        routers.nodes.forEach(Routers.Node::startAsCreated);
+        routers.awaitReady();
+        routers.await(() -> !routers.ask(front -> CompletableFuture.completedFuture(front.reopening())));
+    }
+
+    @Test
+    void noMoreShardsCanBeAddedThanARestoreLooksFor() {
+        start(2, 3);
+        Placement placement = routers.nodes.get(0).router.placement();
+
+        assertThat(PlacementPlanner.addShards(placement, 10, false, router -> true)
+                        .shards())
+                .hasSize(10);
+        assertThatThrownBy(() -> PlacementPlanner.addShards(placement, 11, false, router -> true))
+                .hasMessageContaining("at most 10 shards");
+    }
+
+    @Test
+    void aRouterThatHasNeverHeardFromTheShardOfAForgottenOrderLetsNoRepeatThrough() {
+        start(2, 6);
+        forgetAnOrderOnShard1();
+        Routers.Node restarted = routers.nodes.get(0);
+        List<Routers.Node> away = restarted.router.placement().replicasOf(1).stream()
+                .map(routers.nodes::get)
+                .toList();
+        assertThat(away).doesNotContain(restarted);
+        away.forEach(node -> node.host.kill());
+        restarted.host.kill();
+        restarted.start();
+        routers.runFor(5_000);
+
+        Refusal refusal = routers.refused(restarted.send(front -> front.submit(NEW, Routers.buy(7))));
+
+        assertThat(refusal.kind()).isEqualTo(Refusal.Kind.UNAVAILABLE);
+        assertThat(refusal).hasMessageContaining("until shard 1 answers");
+        assertThat(routers.childrenAtVenue()).isOne();
+
+        away.forEach(Routers.Node::start);
+        routers.awaitReady();
+        assertThat(routers.refusal(routers.send(front -> front.submit(NEW, Routers.buy(7)))))
+                .isEqualTo(Refusal.Kind.FORGOTTEN);
+    }
+
+    @Test
+    void aShardThatIsDownHoldsUpNoContractThatWasListedBefore() {
+        start(2, 5);
+        list(0);
+        routers.majorityOnlyOf(1).forEach(node -> node.host.kill());
+        routers.runFor(3_000);
+        Kill other = new Kill(Kill.Scope.CONTRACT, "C0");
+        routers.refused(routers.send(front -> front.change("ops", new DeskChange.SetKill(other, true))));
+        routers.await(() -> routers.shards().desk().kills().contains(other));
+
+        assertThat(trade(NEW).status()).isEqualTo(Status.FILLED);
+    }
+
+    @Test
+    void anOrderThatItsShardCannotNameIsNotRepeatedOnAnother() {
+        start(Routers.trading(1, Finality.ORDERED, ArchiveOptions.DEFAULT.withForgottenListedMax(20), 2, 3));
+        List<Storage.Image> backups = backUp();
+        list(1);
+        List<OrderKey> keys = IntStream.range(0, 600)
+                .mapToObj(n -> new OrderKey("ann", NEW.contract(), "o" + n))
+                .toList();
+        keys.forEach(key -> {
+            routers.ask(front -> front.submit(key, Routers.buy(1)));
+            routers.runFor(100);
+        });
+        restore(backups);
+        unkill();
+        list(0);
+
+        for (OrderKey key : keys) {
+            assertThat(routers.refusal(routers.send(front -> front.submit(key, Routers.buy(1)))))
+                    .isEqualTo(Refusal.Kind.FORGOTTEN);
+            assertThat(routers.refusal(routers.send(front -> front.order(ANN, new OrderRef.ByKey(key)))))
+                    .isNotEqualTo(Refusal.Kind.NOT_FOUND);
+        }
+        assertThat(routers.childrenAtVenue()).isEqualTo(keys.size());
+
+        Order dated = routers.ask(
+                        front -> front.submit(NEW, Routers.buy(7), front.now().decidedAt(front.clockMicros())))
+                .order();
+        assertThat(routers.ask(front -> front.submit(NEW, Routers.buy(7)))
+                        .order()
+                        .id())
+                .isEqualTo(dated.id());
+    }
+
+    @Test
+    void aPickThatMovesAContractEndsItsOrdersAndLetsNoRepeatTrade() {
+        pickACopyWithTheContractOnShard0();
+
+        routers.await(() -> routers.liveAtVenue() == 0);
+        assertThat(routers.refusal(routers.send(front -> front.submit(NEW, Routers.buy(7)))))
+                .isEqualTo(Refusal.Kind.FORGOTTEN);
+        assertThat(routers.childrenAtVenue()).isEqualTo(2);
+    }
+
+    @Test
+    @ExpectedToFail("Each shard keeps its own. See journal/bugs/position-on-two-shards.md")
+    void aPickThatMovesAContractLeavesOnePositionInIt() {
+        pickACopyWithTheContractOnShard0();
+
+        trade(new OrderKey("ann", NEW.contract(), "another"));
+
+        assertThat(routers.ask(front -> front.positions("ann", NEW.contract(), "", 10))
+                        .rows())
+                .hasSize(1);
+    }
+
+    /** Shard 1 is restored a second time, to the history in which it had the contract. */
+    private void pickACopyWithTheContractOnShard0() {
+        start(2, 6);
+        List<Storage.Image> unlisted = backUp();
+        list(1);
+        trade(NEW);
+        routers.ask(front -> front.submit(new OrderKey("ann", NEW.contract(), "rests"), RESTING));
+        List<Storage.Image> traded = backUp();
+        routers.runFor(40_000);
+        restore(unlisted);
+        unkill();
+        list(0);
+        List<Routers.Node> shard1 = routers.nodes.subList(3, 6);
+        shard1.forEach(node -> node.machine.powerOff());
+        shard1.forEach(node -> node.machine.disk().restore(traded.get(node.id)));
+        shard1.forEach(Routers.Node::start);
+        routers.runFor(10_000);
+        List<OwnRows> copies = OwnRows.in(routers.ask(Front::confirmDesk));
+        assertThat(copies).hasSize(2);
+        routers.ask(front ->
+                front.change("ops", new DeskChange.Picked(copies.get(0).copy().id())));
+        routers.runFor(10_000);
+        routers.ask(front -> front.reopen("ops", Timing.NONE));
+        unkill();
+        routers.runFor(1_000);
+        assertThat(routers.shards().of(NEW.contract())).isZero();
+    }
+
+    private void forgetAnOrderOnShard1() {
+        List<Storage.Image> backups = backUp();
+        list(1);
+        trade(NEW);
+        routers.runFor(40_000);
+        restore(backups);
+        unkill();
+        list(0);
+    }
+
+    private void unkill() {
+        routers.ask(front -> front.change("ops", new DeskChange.SetKill(Kill.DESK, false)));
+    }
+
     private void assertNoRepeatOnShard0() {
         long children = routers.childrenAtVenue();
         assertThat(routers.refusal(routers.send(front -> front.submit(NEW, Routers.buy(7)))))
                 .isEqualTo(Refusal.Kind.FORGOTTEN);
         assertThat(routers.shards().desk().kills()).contains(Kill.DESK);
-        routers.ask(front -> front.change("ops", new DeskChange.SetKill(Kill.DESK, false)));
+        unkill();
         list(0);
 
         assertThat(routers.refusal(routers.send(front -> front.submit(NEW, Routers.buy(7)))))
@@ -250,7 +438,11 @@ class AddedShardTest {
     }
 
     private void start(int shards, int count) {
-        routers = Routers.spread(1, shards, count);
+        start(Routers.spread(1, shards, count));
+    }
+
+    private void start(Routers started) {
+        routers = started;
         routers.venueContracts = 100;
         routers.restartVenueAs(VenueSettings.Finality.ORDERED);
         routers.offerAt(NEW.contract(), "0.50");

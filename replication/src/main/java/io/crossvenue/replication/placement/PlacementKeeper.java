@@ -202,8 +202,7 @@ public final class PlacementKeeper {
 
     private void heard(int router, MoveReport report) {
         BinaryFields.require(
-                report.shard() < Math.max(current().shards().size(), Membership.GROWN_SHARDS_MAX),
-                "the shard is unknown");
+                report.shard() < current().shards().size() + Membership.ADDED_SHARDS_MAX, "the shard is unknown");
         reports.put(List.of(report.shard(), router), new Heard(report, loop.nowNs()));
         if (!stepPlanned && current().replicasOf(0).contains(self)) {
             stepPlanned = true;

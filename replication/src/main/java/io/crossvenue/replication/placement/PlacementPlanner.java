@@ -173,9 +173,14 @@ public final class PlacementPlanner {
                             + (reserved ? "not reserved" : "reserved"));
             return placement;
         }
+        long most = placement.shards().stream()
+                        .filter(shard -> shard.added() == null)
+                        .count()
+                + Membership.ADDED_SHARDS_MAX;
         require(
-                total <= Membership.GROWN_SHARDS_MAX,
-                "a cluster can grow to at most " + Membership.GROWN_SHARDS_MAX + " shards");
+                total <= most,
+                "this cluster can have at most " + most + " shards, " + Membership.ADDED_SHARDS_MAX
+                        + " more than it was made with");
         PlacementPlanner plan = new PlacementPlanner(placement);
         List<Integer> up = plan.active().stream().filter(running).toList();
         int replicas = placement.shard(0).goal().size();

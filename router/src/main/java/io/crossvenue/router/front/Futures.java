@@ -46,6 +46,12 @@ final class Futures {
         return last;
     }
 
+    static <T> CompletableFuture<T> orElse(CompletableFuture<T> future, Function<Refusal, CompletableFuture<T>> next) {
+        CompletableFuture<T> last = future.newIncompleteFuture();
+        when(future, last::complete, refusal -> when(next.apply(refusal), last::complete, last::completeExceptionally));
+        return last;
+    }
+
     static <T, R> CompletableFuture<R> map(CompletableFuture<T> future, Function<T, R> change) {
         CompletableFuture<R> mapped = future.newIncompleteFuture();
         Futures.when(future, value -> mapped.complete(change.apply(value)), mapped::completeExceptionally);

@@ -1,6 +1,7 @@
 package io.crossvenue.router.front;
 
 import io.crossvenue.core.desk.Desk;
+import io.crossvenue.replication.Placement;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -20,6 +21,7 @@ final class ShardClients {
     private final Set<Runnable> onOpened = new LinkedHashSet<>();
     private Consumer<ShardClient> link = client -> {};
     private Desk desk = Desk.EMPTY;
+    private int founded;
 
     ShardClients(int founding, IntFunction<ShardClient> newClient) {
         this.newClient = newClient;
@@ -48,7 +50,14 @@ final class ShardClients {
         return () -> onOpened.remove(task);
     }
 
-    void placed(int count) {
+    void placed(Placement placement) {
+        placed(placement.shards().size());
+        founded = (int) placement.shards().stream()
+                .takeWhile(shard -> !shard.isFounding())
+                .count();
+    }
+
+    private void placed(int count) {
         while (placed.size() < count) {
             ShardClient client = newClient.apply(placed.size());
             placed.add(client);
@@ -65,13 +74,9 @@ final class ShardClients {
         }
     }
 
-    boolean anyForgotOrders() {
-        for (int shard = 0; shard < placed.size(); shard++) {
-            if (placed.get(shard).links.forgotOrders()) {
-                return true;
-            }
-        }
-        return false;
+    /** How many have had a leader, and so may have found the orders of an earlier life. */
+    int founded() {
+        return Math.max(founded, open.size());
     }
 
     void deskHeard(Desk newer) {

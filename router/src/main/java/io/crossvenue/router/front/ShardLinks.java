@@ -37,7 +37,7 @@ final class ShardLinks {
     private long dueVersion;
     private long seenVersion;
     private int shardsTold;
-    private boolean forgotOrders;
+    private Desk clearAt = Desk.EMPTY;
     private Consumer<List<DeskStop>> watcher = stops -> {};
 
     /** Hears the replicas. */
@@ -120,9 +120,9 @@ final class ShardLinks {
         return seenVersion;
     }
 
-    /** See {@link Notice.Role#forgotOrders}. It stands while the shard is away. */
-    boolean forgotOrders() {
-        return forgotOrders;
+    /** The newest desk at which a replica has denied {@link Notice.Role#mustBeAsked}. That stays true of its contracts. */
+    Desk clearAt() {
+        return clearAt;
     }
 
     /** The most open shards that a replica has told of. */
@@ -155,8 +155,19 @@ final class ShardLinks {
 
     void deskHeard(Desk newer) {
         desk = newer;
+        clearAt = desk.forked() ? Desk.EMPTY : clearAt;
+        replicas.forEach(this::noteIfClear);
         caughtUp |= hearsLeader();
         List.copyOf(replicas).forEach(this::release);
+    }
+
+    /** A forked desk's version does not tell which copy a replica follows, and the pick may end either history. */
+    private void noteIfClear(LinkedReplica replica) {
+        if (!desk.forked()
+                && !replica.role().mustBeAsked()
+                && replica.role().desk().equals(desk.version())) {
+            clearAt = desk;
+        }
     }
 
     private void release(LinkedReplica replica) {
@@ -273,7 +284,7 @@ final class ShardLinks {
             boolean wasClosed = from.role().reopening();
             from.announced(role);
             shardsTold = Math.max(shardsTold, role.shards());
-            forgotOrders = role.leadingTerm() > 0 ? role.forgotOrders() : forgotOrders || role.forgotOrders();
+            noteIfClear(from);
             if (from.equals(leader) && role.reopening() != wasClosed) {
                 listener.leaderOpenedOrClosed();
             }

@@ -16,13 +16,10 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Shard 0's search at one venue for shards that were added after a backup was taken. Only the venue knows of them, and only in
- * their own sessions. So after a start with no witness it logs on as the next few shards. One that has children is added again,
+ * their own sessions. So after a start with no witness it logs on as each shard that could have been added. One that has children is added again,
  * and its own check then names and cancels them. Until then shard 0 does not call the venue checked, so no shard trades.
  */
 final class ForgottenShards {
-
-    /** The search ends after so many shards in a row without a child. Each costs the start a logon and a list. */
-    private static final int LOOK_AHEAD = 3;
 
     private static final Logger LOG = LoggerFactory.getLogger(ForgottenShards.class);
     private static final long AGAIN_NS = 100 * Time.MILLIS;
@@ -43,35 +40,36 @@ final class ForgottenShards {
         name = venue.terms().name();
     }
 
-    /** Runs the task at once, unless a search is due. A log that was empty at the start is a new cluster's. */
+    /** Runs the task at once, unless a search is due. A log that was empty at the start counts as a new cluster's until it shows a loss. */
     void then(Runnable done) {
         HistoryState.Restart restart = ahead().history().restart();
         if (ahead().ids().shard() != 0
                 || !restart.unchecked().contains(name)
-                || HistoryCheck.wasNew(ahead().history(), name)
+                || (HistoryCheck.wasNew(ahead().history(), name)
+                        && ahead().history().lastLossMicros() == 0)
                 || restart.serial() == searchedSerial) {
             done.run();
             return;
         }
-        search(context.shards(ahead().desk()).count(), 0, () -> {
+        search(context.shards(ahead().desk()).count(), () -> {
             searchedSerial = restart.serial();
             done.run();
         });
     }
 
-    private void search(int shard, int emptyRun, Runnable done) {
+    private void search(int shard, Runnable done) {
         if (shard < context.shardsPlaced()) {
             context.health()
                     .ask(
                             shard,
                             (health, desk) -> term.execute(() -> {
-                                if (health != null && hasChecked(health)) {
-                                    search(shard + 1, 0, done);
+                                if (health != null && hasChecked(health) && isAskedByFronts(shard)) {
+                                    search(shard + 1, done);
                                 } else {
-                                    term.after(AGAIN_NS, () -> search(shard, 0, done));
+                                    term.after(AGAIN_NS, () -> search(shard, done));
                                 }
                             }));
-        } else if (emptyRun == LOOK_AHEAD || shard >= Membership.GROWN_SHARDS_MAX) {
+        } else if (shard >= context.settings().membership().shards() + Membership.ADDED_SHARDS_MAX) {
             done.run();
         } else {
             term.probe(venue, shard, finding -> {
@@ -84,14 +82,14 @@ final class ForgottenShards {
                         context.host().count(RouterEvent.FORGOTTEN_SHARD_FOUND);
                         add(shard, 0, done);
                     }
-                    case NONE -> search(shard + 1, emptyRun + 1, done);
+                    case NONE -> search(shard + 1, done);
                     case NO_SESSION, CUT_SHORT -> {
                         // A refusal shows that no such shard traded here only while the venue takes this shard's logon.
                         if (finding == SessionProbe.Finding.NO_SESSION
                                 && term.leader.gateway(name).inContact()) {
                             done.run();
                         } else {
-                            term.after(ADD_AGAIN_NS / 3, () -> search(shard, emptyRun, done));
+                            term.after(ADD_AGAIN_NS / 3, () -> search(shard, done));
                         }
                     }
                 }
@@ -105,9 +103,14 @@ final class ForgottenShards {
                 && (health.lostHistory().isEmpty() || ahead().desk().kills().contains(Kill.DESK));
     }
 
+    /** They ask no shard about a repeat until it is founded. */
+    private boolean isAskedByFronts(int shard) {
+        return !context.growth().placement().shard(shard).isFounding();
+    }
+
     private void add(int shard, long waitedNs, Runnable done) {
         if (shard < context.shardsPlaced()) {
-            search(shard, 0, done);
+            search(shard, done);
             return;
         } else if (waitedNs % ADD_AGAIN_NS == 0) {
             context.growth().addShards(shard + 1);

@@ -118,6 +118,15 @@ public final class EntryDeadline {
         }
     }
 
+    /** For a submit that another shard is about to enter, or to call too late. */
+    void requireNoLostOrder(Terms terms, Timing timing) {
+        long deadline = terms.options().deadlineMicros();
+        if (deadline != 0 && term.latestMicros() > deadline) {
+            requireNoLoss(terms);
+        }
+        requireNoLostRepeat(terms, timing);
+    }
+
     /** While lost orders may be unnamed, only whoever has just made an id can say that its submit is new. */
     private void requireDateAfterLoss(Terms terms, Timing timing) {
         History history = term.leader.ahead().history();

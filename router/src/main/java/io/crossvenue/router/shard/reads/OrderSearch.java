@@ -67,12 +67,16 @@ public record OrderSearch(OrderIds ids, String owner, OrderRef ref) {
 
     /** Over FIX a key may be another kind of name, so its search must be able to go on. */
     private Refusal doubt() {
-        String why =
-                "no such order is known now, but the cluster may have lost it, and it may have traded: ask an operator to reconcile";
         if (ref instanceof OrderRef.ByKey) {
-            return new Refusal(Refusal.Kind.MAY_BE_LOST, why);
+            return mayBeLost();
         }
-        return number() > 0 ? new Refusal(RefusalCode.NOT_KEPT, why) : unknown();
+        return number() > 0 ? new Refusal(RefusalCode.NOT_KEPT, mayBeLost().getMessage()) : unknown();
+    }
+
+    public static Refusal mayBeLost() {
+        return new Refusal(
+                Refusal.Kind.MAY_BE_LOST,
+                "no such order is known now, but the cluster may have lost it, and it may have traded: ask an operator to reconcile");
     }
 
     /** Nothing tells whose a lost order was, so one that is asked for by its id is not limited to its owner. */
