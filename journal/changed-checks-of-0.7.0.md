@@ -105,3 +105,13 @@ A sixth, who wrote neither, read the two that came with added shards. Nobody els
 |---|---|
 | `CampaignTest` lists `FORGOTTEN_SHARD_FOUND` in `RARER` | No weaker, since the event is new and no other left the list of those required. The test that the entry cites did not count the event, and now does. |
 | `RandomHistory` turns some draws of `AddKey` into `OpenShard` | Weaker, and mended. About a quarter of the keys were gone. Those draws now add the key and open the shard in one revision. Its contracts still name no shard, so these histories say nothing of where one trades. |
+
+Another reader, who wrote none of them, read those that came with one crumb for each order.
+
+| Check | Verdict |
+|---|---|
+| `RoundedFeeTest` | Rightly replaced. Six tests demanded runs of crumbs, which the design has dropped. The new ones demand the exact children, and "fills no less than a smaller one" now covers every size to 180, with two kinds of bite. |
+| `LimitToTakeTest` | Stricter. The limit must take one or two levels in one child, and a tighter one must not. |
+| `RefillsTest` warms up with 833 for 714 | The same. Each is 5,000 divided by the orders in a horizon, which went from seven to six. |
+
+That reader also changed two tests that new features had outdated. `StandardFieldsTest` lists StopPx and MaxFloor as read, and `DeskCommandsTest` expects a contract's `shard`.
