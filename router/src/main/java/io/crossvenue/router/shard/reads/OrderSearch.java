@@ -70,7 +70,7 @@ public record OrderSearch(OrderIds ids, String owner, OrderRef ref) {
         if (ref instanceof OrderRef.ByKey) {
             return mayBeLost();
         }
-        return number() > 0 ? new Refusal(RefusalCode.NOT_KEPT, mayBeLost().getMessage()) : unknown();
+        return number() > 0 ? new Refusal(RefusalCode.NOT_KEPT, mayBeLost().detail()) : unknown();
     }
 
     public static Refusal mayBeLost() {
