@@ -5,7 +5,7 @@
 **Cause.** A recovery ended only once the archive was synced. Raft needs none of that: a vote rests on the log alone. And a follower with a gap in its archive was already a known state, since it follows from fetching a snapshot.
 
 **Fix.** That wait is deleted, with `StateMachine.completeRecovery`. The replica joins once its log is written, and is not ready until it has the finished orders. A gap counts as a sick disk, so the replica is last in line to lead.
-If its log is the longest it must win the election, and then hands over at once, where it used to wait 250 ms.
+If its log is the longest it must win the election, and then hands over at once, where it used to wait 250 ms. It does so [only to a fitter router](lead-spins-between-archives-with-gaps.md).
 
 A repeat still cannot trade again. A leader answers no submit while its archive has a gap, and an order leaves the ledger only once a majority of archives have synced it.
 So while the replacement copies and another router is down, finished orders stay in memory.

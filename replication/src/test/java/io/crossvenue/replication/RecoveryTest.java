@@ -281,6 +281,7 @@ class RecoveryTest {
         cluster.host(stale).kill();
 
         assertThat(cluster.commitsAnything()).isFalse();
+        assertThat(cluster.status(forgetful).role()).isEqualTo("recovering");
         assertThat(cluster.machine(forgetful).memory().files()).isEmpty();
         disk.setFull(false);
         cluster.commit(1);

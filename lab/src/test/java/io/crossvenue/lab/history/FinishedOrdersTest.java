@@ -80,7 +80,7 @@ class FinishedOrdersTest {
         Routers.Node leader = routers.leader();
         routers.nodes.get(1 - leader.id).host.kill();
         routers.runFor(1_000);
-        // It hands back as soon as it can, so the link is slow enough for a repeat to find it leading.
+        // It hands back as soon as it can, so the link is slow enough for a repeat to arrive before it has.
         leader.machine.setQualityTo(late.machine, LinkQuality.ofMillis(20, 0));
         leader.router.handOver();
         routers.await(late::leads);
@@ -88,6 +88,14 @@ class FinishedOrdersTest {
 
         assertThat(routers.result(repeat)).isEqualTo(new Front.Accepted(traded.get(0), false));
         assertThat(routers.leader()).isSameAs(leader);
+
+        // With no fitter router to go to, it must answer the repeat itself.
+        routers.world.partition(leader.machine, routers.world.machine("alder"));
+        routers.await(late::leads);
+        assertThat(routers.refused(late.send(front -> front.submit(key("o1"), buy(1)))))
+                .hasMessageContaining("archive of finished orders is behind");
+        routers.world.healAll();
+        routers.await(leader::leads);
         assertThat(routers.childrenAtVenue()).isEqualTo(40);
 
         late.faults.releaseArchive();

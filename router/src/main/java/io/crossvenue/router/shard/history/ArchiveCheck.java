@@ -8,7 +8,8 @@ import io.crossvenue.router.shard.leader.LeaderTerm;
 
 /**
  * What a leader does about finished orders that are missing. It can take no order while its own archive has a gap, so
- * it hands over if a peer has them. If an operator has given them up for lost, it stops trading.
+ * it hands over if a peer has them and is fitter. Otherwise it stays and takes cancels, since the lead would come straight
+ * back. If an operator has given the orders up for lost, it stops trading.
  */
 public final class ArchiveCheck {
     private static final long EVERY_NS = 250 * Time.MILLIS;
@@ -26,7 +27,7 @@ public final class ArchiveCheck {
         history.archiveLost(archive.lostThrough());
         Gap gap = archive.gap(term.leader.ahead().evictedThrough());
         if (gap != null && gap.copying()) {
-            replica.handOver();
+            replica.handOverToFitter();
         } else if (deafChecks >= DEAF_CHECKS_MAX) {
             replica.passOn();
         }
