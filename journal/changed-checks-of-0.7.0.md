@@ -115,3 +115,14 @@ Another reader, who wrote none of them, read those that came with one crumb for 
 | `RefillsTest` warms up with 833 for 714 | The same. Each is 5,000 divided by the orders in a horizon, which went from seven to six. |
 
 That reader also changed two tests that new features had outdated. `StandardFieldsTest` lists StopPx and MaxFloor as read, and `DeskCommandsTest` expects a contract's `shard`.
+
+Another, who wrote none of them, read those that `d30918f5` changed to let a replacement vote early. To judge them, that reader took out the leader's check that its archive has no gap before it calls a key new. Nobody else has checked the mends.
+
+| Check | Verdict |
+|---|---|
+| `aRouterWithAnEmptyDiskDoesNotVoteUntilItHasTheFinishedOrders` | Rightly replaced, since the rule changed. Its successor still demands that the replica is not ready, and adds a repeat and the leader's death. It never lets a router with a gap stay in the lead, which [hid a bug](bugs/lead-spins-between-archives-with-gaps.md). `LastWholeArchiveTest` now does. |
+| `aLeaderWhoseArchiveLags...` gained a 20 ms link | Weaker, and mended. With the check taken out it passed, though it failed once the old wait of 250 ms was put back: the router was already handing over, and never judged the repeat. A second repeat now finds it with nobody to hand over to, and the test fails without the check. |
+| `withEveryArchiveLost...` | As strict. After a reboot it demands the archive's refusal in place of "no leader", and still counts the children at the venue. |
+| `RecoveryTest`: the right disk is put back halfway | As strict as it can be. It stops at the last step of a recovery, as before, and that step is now the log's write. |
+| `RecoveryTest`: no witness and no vote | A little weaker, and mended. The full disk that holds the recovery up would also stop a replica that had joined from committing. The test now demands that it is still recovering. |
+| `ShardArchiveTest` checks the gap | Rightly replaced. `whenSynced` is gone, and the test still demands every order in the store. That only synced orders count for a majority has its own test there. |
