@@ -58,7 +58,7 @@ Samples of the stacks showed the orders' share in RocksDB's `get`, one for each 
 ## What it costs elsewhere
 
 - A customer's retired total goes into its broker's. One account's is known only until the names are freed.
-- A [pick](desk-does-not-fork.md) can put back the freed positions of at most 5,000 customers for each revision, since they are copied in one turn. Past that the shard says that its positions are in doubt, as it does for any that it no longer keeps.
+- A [pick](desk-does-not-fork.md) can put back customers' freed positions [up to the bound on all such rows](bugs/settlements-of-a-dropped-copy.md). Past that the shard says that its positions are in doubt.
 - A pick, and a shard that hears of a contract's result, retirement and freed name all at once, finish their sweeps in one turn. Both follow only a restore.
 - A sum of the desk's positions by trader still reads every position, on a worker.
 - The first reduce-only order after a takeover still visits its trader's open orders, which for a broker can be many.

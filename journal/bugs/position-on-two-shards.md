@@ -1,11 +1,19 @@
-# A pick can leave one position on two shards
+# A pick could leave one position on two shards
 
-**Open.** `AddedShardTest.aPickThatMovesAContractLeavesOnePositionInIt` is marked as expected to fail.
+**How it showed.** Two copies of a forked desk listed one contract on different shards, and the dropped copy's shard had traded it. After the pick, that shard kept its position, and new fills went to the other.
+The list of positions had two rows for the contract, and nothing said so. Position limits and `reduceOnly` saw only the second. No adjustment could reach the first, since only a contract's own shard books one.
+The same followed if only the dropped copy had the contract, and an operator listed it again on another shard.
 
-**How it shows.** Two copies of a forked desk list one contract on different shards, and the dropped copy's shard has traded it. After the pick, that shard keeps its position, and new fills go to the other.
-The list of positions has two rows for the contract. Orders are checked on their own shard, so position limits and `reduceOnly` see only the second.
-The same follows if only the dropped copy had the contract, and an operator lists it again on another shard.
+**Cause.** A shard keeps the positions of a contract that leaves with a dropped copy, so that it can be listed again. Nothing asked where it was then listed.
 
-**What does hold.** The pick ends the orders that work on the old shard, and [their repeats are refused](../shards.md#a-restore-that-forgets).
+**Fix.** Only a contract's own shard may hold positions under its name. At every revision, `Renaming` moves any others to a name such as `RAIN.dropped-1`, and raises an alert. So a pick and a later listing are one case.
+It is the code that served [a name that was listed again](pick-after-a-freed-name.md), so later fills and busts follow the position.
 
-**A possible fix.** `PositionRewind` could move such a position to a name like `RAIN.dropped-1`, with an alert, as it does [for a name that was listed again](pick-after-a-freed-name.md). A later listing would need the same.
+Limits still do not count the renamed size until an operator moves it, with two adjustments that the runbook gives. A pick leaves the desk's kill switch on, so that can come before the next order. A later listing stops nothing.
+
+| Other option | Why not |
+|---|---|
+| Keep the contract on the dropped copy's shard | Both shards may have traded it. |
+| Send the position to the contract's new shard | Not built. Positions never move between shards, and its orders' later busts would have to follow it. |
+
+**Tests.** `AddedShardTest.aPickThatMovesAContractLeavesOnePositionInIt` has lost its mark. `PositionRewindTest.positionsGetAnotherNameOnceTheirContractIsListedOnAnotherShard` has both cases, with a customer, a late bust and the old shard's half of the remedy.

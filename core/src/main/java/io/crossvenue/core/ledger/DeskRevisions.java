@@ -15,6 +15,7 @@ import io.crossvenue.core.order.Note;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.position.PositionRewind;
+import io.crossvenue.core.position.Renaming;
 import java.util.Iterator;
 import java.util.List;
 
@@ -134,6 +135,9 @@ final class DeskRevisions {
                 rewind.finish(last, next, ledger.lastNumber())
                         .forEach(text -> ledger.alert(new Note(atMicros, DeskCopies.AUTHOR, text)));
             }
+            new Renaming(ledger.positions())
+                    .ofThoseListedElsewhere(last, step, ledger.lastNumber())
+                    .ifPresent(text -> ledger.alert(new Note(atMicros, DeskCopies.AUTHOR, text)));
             ledger.positions().keepFreed(last, step, followed, next.revision());
             // One that has left with no retirement was only in a dropped copy, and its positions stay.
             changeBooks(last, step, step.ends().retiredSince(last.ends()));

@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 public record AfterPicks(List<Renamed> renamed, String doubt) {
     static final AfterPicks NONE = new AfterPicks(List.of(), "");
 
-    /** A dropped copy had listed a freed name again. The orders up to this number are of that contract, and trade in {@code to}. */
+    /** See {@link Renaming}. The contract's orders up to this number trade in {@code to}. */
     public record Renamed(String contract, long lastOrder, String to) {}
 
     /** The name under which the order's trades are booked. */

@@ -3,6 +3,7 @@ package io.crossvenue.core.position;
 import io.crossvenue.core.desk.FreedName;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 
@@ -20,13 +21,11 @@ public record FreedPositions(int keptAfter, List<Row> rows, long bytes, long has
     /** About how much of the heap the rows may take. The oldest go first. */
     static final long BYTES_MAX = 16 << 20;
 
-    /** No more customers' rows are copied in one turn. */
-    static final int CUSTOMERS_MAX = 5_000;
-
     /**
      * One contract. A shard that copied the whole desk knows only between which revisions its name was freed.
      *
      * @param booked of its adjustments
+     * @param retired the traders' positions, and those of the customers that a {@link Sweep} has brought so far
      * @param unpaid the traders whose positions could not retire, and stayed under the name
      */
     public record Row(
@@ -42,11 +41,17 @@ public record FreedPositions(int keptAfter, List<Row> rows, long bytes, long has
                     + freed.adjustments().stream()
                             .mapToLong(each -> 500 + each.note().length())
                             .sum()
-                    + retired.stream().mapToLong(each -> 96 + each.row.length).sum();
+                    + bytesOf(retired);
         }
 
         long hash() {
-            return Objects.hash(firstRevision, lastRevision, freed.name(), booked.size(), retired, unpaid);
+            return Objects.hash(firstRevision, lastRevision, freed.name(), booked.size(), unpaid) + hashOf(retired);
+        }
+
+        private Row plus(List<Held> more) {
+            List<Held> all = new ArrayList<>(retired);
+            all.addAll(more);
+            return new Row(firstRevision, lastRevision, freed, booked, Collections.unmodifiableList(all), unpaid);
         }
 
         Row noLaterThan(int revision) {
@@ -81,16 +86,30 @@ public record FreedPositions(int keptAfter, List<Row> rows, long bytes, long has
         return isBegun() ? NONE.begunAt(Math.min(keptAfter, shared)).plus(earlier) : this;
     }
 
-    /** The names that this revision frees have too many positions to keep. */
-    FreedPositions losing(int revision) {
-        return isBegun() ? NONE.begunAt(Math.max(keptAfter, revision)) : this;
-    }
-
     FreedPositions plus(List<Row> more) {
         List<Row> all = new ArrayList<>(rows);
         all.addAll(more);
-        long size = bytes + more.stream().mapToLong(Row::bytes).sum();
-        long sum = hash + more.stream().mapToLong(Row::hash).sum();
+        return withinBound(
+                all,
+                bytes + more.stream().mapToLong(Row::bytes).sum(),
+                hash + more.stream().mapToLong(Row::hash).sum());
+    }
+
+    /** Adds to the name's latest row, unless that has already gone. */
+    FreedPositions plus(String name, List<Held> customers) {
+        for (int i = rows.size() - 1; i >= 0; i--) {
+            if (rows.get(i).freed.name().equals(name)) {
+                List<Row> all = new ArrayList<>(rows);
+                all.set(i, rows.get(i).plus(customers));
+                return withinBound(all, bytes + bytesOf(customers), hash + hashOf(customers));
+            }
+        }
+        return this;
+    }
+
+    private FreedPositions withinBound(List<Row> all, long bytesOfAll, long hashOfAll) {
+        long size = bytesOfAll;
+        long sum = hashOfAll;
         int after = keptAfter;
         int from = 0;
         // The names of one revision go together.
@@ -101,6 +120,14 @@ public record FreedPositions(int keptAfter, List<Row> rows, long bytes, long has
             sum -= oldest.hash();
         }
         return new FreedPositions(after, List.copyOf(all.subList(from, all.size())), size, sum);
+    }
+
+    private static long bytesOf(List<Held> positions) {
+        return positions.stream().mapToLong(each -> 96 + each.row.length).sum();
+    }
+
+    private static long hashOf(List<Held> positions) {
+        return positions.stream().mapToLong(Held::hashCode).sum();
     }
 
     FreedPositions withoutRows() {

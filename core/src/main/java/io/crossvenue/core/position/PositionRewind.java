@@ -21,11 +21,9 @@ import java.util.stream.Collectors;
  * copy freed goes back to the contract that first had it, and the fills of any later contract get another name.
  */
 public final class PositionRewind {
-    /** It leaves room for an ending, in a name of 64 characters. */
-    private static final int STEM_LENGTH_MAX = 48;
-
     private final Positions positions;
     private final PositionTable table;
+    private final Renaming renaming;
     private final DeskRewind rewind;
     private final List<Later> later = new ArrayList<>();
     private final List<String> alerts = new ArrayList<>();
@@ -41,6 +39,7 @@ public final class PositionRewind {
         this.positions = positions;
         this.rewind = rewind;
         table = positions.table;
+        renaming = new Renaming(positions);
     }
 
     /** Returns the desk that the positions then stand at. */
@@ -52,8 +51,7 @@ public final class PositionRewind {
             Row row = freed.get(i);
             String name = row.freed().name();
             boolean last = first.put(name, row.freed()) == null;
-            Map<String, TraderPosition> held = table.remove(name, row.unpaid());
-            held.values().removeIf(position -> position.parts().stream().allMatch(PositionRewind::isTakenBack));
+            Map<String, TraderPosition> held = renaming.takeOut(name, row.unpaid());
             if (!held.isEmpty() || (last && !positions.in(name).tradable().isEmpty())) {
                 later.add(new Later(name, held, last));
             }
@@ -61,10 +59,6 @@ public final class PositionRewind {
             positions.takeBack(row.freed().desk(), rewind.aloneAtFork(row.freed()));
         }
         return rewind.atFork(List.copyOf(first.values()));
-    }
-
-    private static boolean isTakenBack(TraderPosition.Part part) {
-        return part.filledMicros() == 0 && part.cost().size() == 0 && part.cashMicros() == 0;
     }
 
     /** The names that the dropped copy has freed, oldest first. One that is no longer kept has no positions, and raises a doubt. */
@@ -146,15 +140,11 @@ public final class PositionRewind {
                     && !ended.knowsContract(each.name)
                     && !positions.in(each.name).anyTraded()
                     && isSameMarket(each.name, picked);
-            String name = keepsName ? each.name : unusedName(each.name, picked);
-            each.byTrader.forEach((trader, position) -> table.change(trader, name, position::withOrdersOf));
-            if (!keepsName) {
-                each.byTrader.values().forEach(position -> positions.forgetThrough(position.bookedMicros()));
-                renamed.add(each.name + " as " + name);
-                if (each.last) {
-                    positions.afterPicks =
-                            positions.afterPicks.plus(new AfterPicks.Renamed(each.name, lastOrder, name));
-                }
+            if (keepsName) {
+                each.byTrader.forEach((trader, position) -> table.change(trader, each.name, position::withOrdersOf));
+            } else {
+                renamed.add(each.name + " as "
+                        + renaming.rename(each.name, each.byTrader, each.last ? lastOrder : 0, picked));
             }
         }
         if (!renamed.isEmpty()) {
@@ -174,20 +164,5 @@ public final class PositionRewind {
                 && picked.venues().stream()
                         .map(VenueTerms::name)
                         .anyMatch(venue -> was.on(venue) != null && Objects.equals(was.on(venue), now.on(venue)));
-    }
-
-    /** An operator lists a contract under it, on this shard. */
-    private String unusedName(String taken, Desk picked) {
-        String stem = taken.substring(0, Math.min(taken.length(), STEM_LENGTH_MAX));
-        for (int number = 1; ; number++) {
-            String name = stem + ".dropped-" + number;
-            if (positions.suitsShard(name)
-                    && !picked.knowsContract(name)
-                    && positions.in(name).isEmpty()
-                    && positions.afterPicks.renamed().stream()
-                            .noneMatch(row -> row.to().equals(name))) {
-                return name;
-            }
-        }
     }
 }

@@ -13,13 +13,19 @@ public record Sweep(Kind kind, String contract, Resolution paid, Resolution due,
     public enum Kind {
         SETTLE(1),
         RETIRE(8),
-        FORGET(4);
+        FORGET(4),
+        /** Forgets too, but first adds the position to its name's row of {@link FreedPositions}. */
+        FREE(6);
 
         /** About how long it takes for one customer, beside the others. */
         final int work;
 
         Kind(int work) {
             this.work = work;
+        }
+
+        boolean forgets() {
+            return this == FORGET || this == FREE;
         }
     }
 

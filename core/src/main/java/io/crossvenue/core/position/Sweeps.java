@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -24,12 +25,18 @@ final class Sweeps {
 
     private final PositionTable table;
     private final Settlements settlements;
+    private final BiConsumer<String, List<FreedPositions.Held>> keepFreed;
     private final Map<String, List<Sweep>> byContract = new LinkedHashMap<>();
 
     /** The last booking of the positions that it has dropped, since the caller last took this. */
     private long forgottenMicros;
 
-    Sweeps(List<Sweep> stored, PositionTable table, Settlements settlements) {
+    Sweeps(
+            List<Sweep> stored,
+            PositionTable table,
+            Settlements settlements,
+            BiConsumer<String, List<FreedPositions.Held>> keepFreed) {
+        this.keepFreed = keepFreed;
         this.table = table;
         this.settlements = settlements;
         stored.forEach(this::add);
@@ -105,7 +112,7 @@ final class Sweeps {
 
     boolean isForgetting(String contract) {
         return byContract.getOrDefault(contract, List.of()).stream()
-                .anyMatch(sweep -> sweep.kind() == Sweep.Kind.FORGET);
+                .anyMatch(sweep -> sweep.kind().forgets());
     }
 
     long takeForgottenMicros() {
@@ -121,6 +128,7 @@ final class Sweeps {
     /** Returns how much of the work is not used up. */
     private long advance(String contract, long work, Desk desk) {
         List<Sweep> sweeps = Objects.requireNonNullElse(byContract.remove(contract), List.of());
+        List<FreedPositions.Held> freed = new ArrayList<>();
         long left = work;
         while (left > 0 && !sweeps.isEmpty()) {
             Sweep sweep = sweeps.get(0);
@@ -129,11 +137,17 @@ final class Sweeps {
             if (customer == null) {
                 sweeps.remove(0);
             } else {
+                if (sweep.kind() == Sweep.Kind.FREE) {
+                    freed.add(table.retiredRow(customer, contract));
+                }
                 visit(sweep, customer, desk);
                 sweeps.set(0, sweep.at(customer));
             }
         }
         sweeps.forEach(this::add);
+        if (!freed.isEmpty()) {
+            keepFreed.accept(contract, freed);
+        }
         return left;
     }
 
@@ -145,13 +159,13 @@ final class Sweeps {
                 settlements.book(new PositionKey(customer, contract), position, sweep.paid(), position, sweep.due());
             }
             case RETIRE -> table.retire(customer, contract, desk.ends().lastResults(contract));
-            case FORGET -> forgottenMicros = Math.max(forgottenMicros, table.forgetRetired(customer, contract));
+            case FORGET, FREE -> forgottenMicros = Math.max(forgottenMicros, table.forgetRetired(customer, contract));
         }
     }
 
     /** A late trade retires its own position at once, so those that are to be settled can be on either side. */
     private @Nullable String nextCustomer(Sweep sweep) {
-        boolean forgets = sweep.kind() == Sweep.Kind.FORGET;
+        boolean forgets = sweep.kind().forgets();
         boolean withRetired = forgets || (sweep.kind() == Sweep.Kind.SETTLE);
         String live = forgets ? null : table.in(sweep.contract()).customerAfter(sweep.through());
         String retired =

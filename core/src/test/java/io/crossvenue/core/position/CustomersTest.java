@@ -2,7 +2,6 @@ package io.crossvenue.core.position;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
@@ -28,9 +27,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 class CustomersTest {
     private static final int CROWD = 3 * Sweeps.SLICE;
@@ -133,40 +131,25 @@ class CustomersTest {
         assertThat(books.ledger.frozenState().get().positions().customers()).isEmpty();
     }
 
-    @Test
-    void aPickThatDropsAContractsEndGivesCustomersTheirPositionsBackAndTakesBackWhatWasPaid() {
-        forkAndPick(CROWD);
+    @ParameterizedTest
+    @CsvSource({"3000, 0", "5001, 0", "5001, 3", "5001, 1000"})
+    void aPickThatDropsAContractsEndGivesCustomersTheirPositionsBackAndTakesBackWhatWasPaid(int customers, int slices) {
+        forkAndPick(customers, slices);
 
         books.ledger.positions().afterPicks().requireNoDoubt();
-        assertThat(books.ledger.positions().in("C").size()).isEqualTo(CROWD * 2_00L);
+        assertThat(books.ledger.positions().in("C").size()).isEqualTo(customers * 2_00L);
         assertThat(brokersRetiredCash()).isZero();
         List<Settlement> rows = books.settlements();
-        assertThat(rows.stream().mapToLong(Settlement::size).sum()).isEqualTo(CROWD * 2_00L);
-        assertThat(rows.stream().mapToLong(Settlement::cashMicros).sum()).isEqualTo(CROWD * 500_000L);
+        assertThat(rows.stream().mapToLong(Settlement::size).sum()).isEqualTo(customers * 2_00L);
+        assertThat(rows.stream().mapToLong(Settlement::cashMicros).sum()).isEqualTo(customers * 500_000L);
     }
 
     @Test
     void ifTheyWereTooManyToKeepThePickSaysSo() {
-        forkAndPick(FreedPositions.CUSTOMERS_MAX + 1);
+        forkAndPick((int) (FreedPositions.BYTES_MAX / 128), 0);
 
         assertThatThrownBy(() -> books.ledger.positions().afterPicks().requireNoDoubt())
                 .hasMessageContaining("no longer has those positions");
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "journal/bugs/settlements-of-a-dropped-copy.md",
-            withExceptions = MultipleFailuresError.class)
-    void whatTheDroppedCopyPaidIsTakenBackEvenIfTheyWereTooManyToKeep() {
-        int customers = FreedPositions.CUSTOMERS_MAX + 1;
-        forkAndPick(customers);
-        books.apply(new PositionCommand.PositionsChecked("ops"));
-
-        long cash =
-                books.settlements().stream().mapToLong(Settlement::cashMicros).sum();
-
-        // Nothing while their sizes are missing, or else what the picked copy pays.
-        assertSoftly(promise -> promise.assertThat(cash).isIn(0L, customers * 500_000L));
     }
 
     @Test
@@ -293,14 +276,16 @@ class CustomersTest {
         books.change(new DeskChange.FreeNames(List.of("C")));
     }
 
-    /** The copy that pays 0.25 is picked, after the shard has followed one that paid 1 and freed the name. */
-    private void forkAndPick(int customers) {
+    /** The copy that pays 0.25 is picked, after the shard has followed one that paid 1 and freed the name, and has swept so many slices. */
+    private void forkAndPick(int customers, int slices) {
         IntStream.range(0, customers).forEach(n -> books.trade("B/" + n, "C", "alder", 2, 5_000));
         Ledger atFork = books.ledger.copy(order -> {});
         books.resolve("C", "", 2_500);
         Desk picked = books.ledger.desk();
         books.ledger = atFork;
         endAndFree();
+        IntStream.range(0, slices).forEach(slice -> books.apply(new PositionCommand.SweepCustomers()));
+        books.restore();
         books.meet(picked);
         books.meet(DeskCopies.pick(books.ledger.desk(), picked.version().id(), 7, "ops", books.nowMicros));
         books.sweepAll();

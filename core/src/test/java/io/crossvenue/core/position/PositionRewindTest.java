@@ -7,9 +7,11 @@ import io.crossvenue.core.desk.AddedShard;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.DeskCopies;
 import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.desk.Payout;
 import io.crossvenue.core.desk.Retired;
+import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.ledger.LedgerRules;
 import io.crossvenue.core.ledger.PositionCommand;
 import io.crossvenue.core.money.Sizes;
@@ -18,6 +20,8 @@ import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Outcome;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A pick drops a copy of the desk in which the contract had paid, retired and lost its name. */
 class PositionRewindTest {
@@ -132,6 +136,51 @@ class PositionRewindTest {
         books.pick(fork, OTHER_EDIT);
 
         assertInDoubt("names of D,");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void positionsGetAnotherNameOnceTheirContractIsListedOnAnotherShard(boolean byThePickedCopy) {
+        BrokerBooks shard = new BrokerBooks();
+        shard.change(new DeskChange.OpenShard(new AddedShard(1, false)));
+        DeskChange elsewhere = new DeskChange.PutContracts(List.of(new Contract("E", "", List.of()).onShard(1)));
+        Ledger atFork = shard.ledger.copy(order -> {});
+        shard.change(byThePickedCopy ? elsewhere : OTHER_EDIT);
+        Desk picked = shard.ledger.desk();
+        shard.ledger = atFork;
+        shard.takeOver();
+        shard.list("E");
+        shard.trade("ann", "E", "alder", 7, 5_000);
+        Order busted = shard.trade("ann", "E", "alder", 2, 5_000);
+        shard.trade("B/a", "E", "alder", 3, 5_000);
+        shard.resolve("E", "", 10_000);
+
+        shard.meet(picked);
+        shard.meet(DeskCopies.pick(shard.ledger.desk(), picked.version().id(), 7, "ops", shard.nowMicros));
+        if (!byThePickedCopy) {
+            shard.change(elsewhere);
+        }
+        shard.restore();
+        shard.bust(busted);
+
+        assertThat(shard.ledger.positions().contracts()).containsExactly("E.dropped-1");
+        assertThat(shard.ledger.positions().of("ann", "E.dropped-1").size()).isEqualTo(Sizes.of(7));
+        assertThat(shard.ledger.positions().of("B/a", "E.dropped-1").size()).isEqualTo(Sizes.of(3));
+        assertThat(shard.ledger.alerts()).anyMatch(alert -> alert.text().contains("E as E.dropped-1"));
+
+        // The runbook's remedy, as this shard sees it.
+        shard.list("E.dropped-1");
+        shard.adjust("ann", "E.dropped-1", "alder", -7);
+        shard.adjust("B/a", "E.dropped-1", "alder", -3);
+        shard.resolve("E", "", 10_000);
+        shard.retire("E.dropped-1");
+        shard.sweepAll();
+
+        assertThat(shard.ledger.positions().contracts()).isEmpty();
+        assertThat(shard.settlements().stream()
+                        .mapToLong(Settlement::cashMicros)
+                        .sum())
+                .isZero();
     }
 
     private void assertInDoubt(String names) {

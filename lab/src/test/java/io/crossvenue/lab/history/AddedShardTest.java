@@ -355,7 +355,6 @@ class AddedShardTest {
     }
 
     @Test
-    @ExpectedToFail("Each shard keeps its own. See journal/bugs/position-on-two-shards.md")
     void aPickThatMovesAContractLeavesOnePositionInIt() {
         pickACopyWithTheContractOnShard0();
 
