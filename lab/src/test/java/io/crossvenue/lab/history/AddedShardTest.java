@@ -149,6 +149,24 @@ class AddedShardTest {
     }
 
     @Test
+    void aRouterThatMissedAShardsOpeningCallsNoneOfItsOrdersUnknown() {
+        start(2, 5);
+        Routers.Node stale = routers.nodes.get(4);
+        routers.partition(stale);
+        routers.runFor(3_000);
+        routers.addShard(false);
+        list(2);
+        OrderRef id = new OrderRef.ById(trade(NEW).id());
+
+        assertThat(routers.refusal(stale.send(front -> front.order(ANN, id)))).isEqualTo(Refusal.Kind.UNAVAILABLE);
+
+        routers.world.healAll();
+        routers.runFor(3_000);
+        assertThat(routers.result(stale.send(front -> front.order(ANN, id))).status())
+                .isEqualTo(Status.FILLED);
+    }
+
+    @Test
     void aRouterThatWasPausedThroughoutFindsTheRepeatAndCancelsOnTheNewShard() {
         start(2, 5);
         Routers.Node stale = routers.nodes.get(4);

@@ -101,11 +101,20 @@ final class ShardDispatch {
             return CompletableFuture.failedFuture(new Refusal(
                     Kind.UNAVAILABLE,
                     "after a restart, the cluster calls no order unknown until every venue has listed its children"));
-        } else if (shard < 0 || shard >= placed()) {
-            return CompletableFuture.failedFuture(new Refusal(Kind.NOT_FOUND, "unknown order"));
+        } else if (shard < 0) {
+            return unknownOrder();
+        } else if (shard >= placed()) {
+            // This router may have missed the shard's opening. Shard 0's answer comes with its desk, which tells.
+            return Futures.then(
+                    call(0, "", new Call.ShowDesk(), Notice.DeskAt.class),
+                    heard -> shard < placed() ? on(shard, by, request) : unknownOrder());
         } else if (!view.knowsKeys() && view.desk().trader(by) != null) {
             return CompletableFuture.failedFuture(DeskCalls.cannotTell(view.doubt()));
         }
         return request.apply(shards.placed().get(shard));
+    }
+
+    private static <T> CompletableFuture<T> unknownOrder() {
+        return CompletableFuture.failedFuture(new Refusal(Kind.NOT_FOUND, "unknown order"));
     }
 }
