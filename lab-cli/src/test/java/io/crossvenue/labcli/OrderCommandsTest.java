@@ -57,7 +57,7 @@ class OrderCommandsTest {
 
         terminal.ok("buy C3 1000 0.80 --as T5");
 
-        terminal.await("admin history", "in breach");
+        terminal.await("admin history", "found T5 past the limit on daily loss");
         assertThat(terminal.refused("buy C3 1 0.80 --as T5")).contains("limit on daily loss", "admin unkill trader T5");
         assertThat(terminal.ok("sell C3 1 0.20 --as T5 --reduce-only")).contains("Status filled");
         terminal.ok("admin unkill trader T5");
