@@ -126,3 +126,5 @@ Another, who wrote none of them, read those that `d30918f5` changed to let a rep
 | `RecoveryTest`: the right disk is put back halfway | As strict as it can be. It stops at the last step of a recovery, as before, and that step is now the log's write. |
 | `RecoveryTest`: no witness and no vote | A little weaker, and mended. The full disk that holds the recovery up would also stop a replica that had joined from committing. The test now demands that it is still recovering. |
 | `ShardArchiveTest` checks the gap | Rightly replaced. `whenSynced` is gone, and the test still demands every order in the store. That only synced orders count for a majority has its own test there. |
+
+The limit on added shards [fell from eight to three](shards.md#a-restore-that-forgets), and the two cases of `AddedShardTest` that stand at the limit moved with it. Nobody else has checked that.

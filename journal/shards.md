@@ -51,7 +51,7 @@ A forked desk has one version whichever copy a shard follows, so no word counts 
 | After any start with no witness, refuse undated orders on new contracts | Every power cut would refuse plain HTTP clients for a week, and the forgotten children would stay live. |
 | Log on as each of 64 possible shards | Too many logons for a real venue, at every power cut. |
 | Log on as the next three, and go on while they have children | The first version. It missed a shard behind three idle ones. |
-| **Allow eight added shards, and log on as each** | A shard that is found is added again, and the existing check names and cancels its children. Each start with no witness costs up to eight logons and lists at each venue. |
+| **Allow three added shards, and log on as each** | A shard that is found is added again, and the existing check names and cancels its children. Each start with no witness costs up to three logons and lists at each venue. Eight were tried first. On seed 32 of `CampaignTest` at `818cffe60`, the desk then stayed closed for 36 s while it waited for a slow Kalshi venue, and orders ended late. So the limit is three until the search costs less for each shard. |
 
 What this leaves: a first start searches only once shard 0 has found a loss, which is [an open bug](bugs/shard-forgotten-by-a-first-start.md). And a logon that a venue refuses, or ignores for 4 s, while it takes shard 0's, ends the search there. A venue that gives out sessions one by one answers just so for a shard that never was.
 

@@ -214,7 +214,7 @@ class AddedShardTest {
 
     /** Only the forgotten shard has traded since the backup, so no other can tell that anything was lost. */
     @ParameterizedTest
-    @ValueSource(ints = {1, 3, 8})
+    @ValueSource(ints = {1, 2, 3})
     void aRestoreThatForgetsAShardFindsItAtTheVenue(int added) {
         start(1, 3);
         List<Storage.Image> backups = backUp();
@@ -283,11 +283,11 @@ class AddedShardTest {
         start(2, 3);
         Placement placement = routers.nodes.get(0).router.placement();
 
-        assertThat(PlacementPlanner.addShards(placement, 10, false, router -> true)
+        assertThat(PlacementPlanner.addShards(placement, 5, false, router -> true)
                         .shards())
-                .hasSize(10);
-        assertThatThrownBy(() -> PlacementPlanner.addShards(placement, 11, false, router -> true))
-                .hasMessageContaining("at most 10 shards");
+                .hasSize(5);
+        assertThatThrownBy(() -> PlacementPlanner.addShards(placement, 6, false, router -> true))
+                .hasMessageContaining("at most 5 shards");
     }
 
     @Test
