@@ -13,6 +13,7 @@ Only the chosen ones were built, except where the table says so.
 | Who adds it up? | Each router, once a second, by an ordinary read of each shard | Shard 0's leader alone. Its successor would know nothing of a shard that is away, and the loss would look smaller. Shard 0's replicas alone, which was built first, and left nobody to watch once they were lost. Shares of the limit for each shard, which refuse a hedged trader. |
 | Where is a breach kept? | In the trader's row of the desk. Every ledger then refuses and cancels by it, with a kill switch's sweep. It [travels like a kill](bugs/breach-needed-shard-0.md), so it needs no shard 0. | In each shard's own state, which would work without shard 0, but needs a second way to spread and to lift it |
 | What else is saved? | Only each shard's profit at the day's start | The running loss. Each revision of the desk has every open order looked at again. |
+| A shard is away | Its newest reading that any router has, [on disk too](bugs/restarts-forget-an-absent-shards-loss.md) | Each router's own memory, which was built first |
 | Several routers find the same thing | A step names the count that it replaces, so the second is refused | `IfStillAt`, which a desk that saves results every second could starve |
 | No mark | The last that this replica saw, and else the prices that a leader last logged | Leaving the position out, as a read of positions does. A loss would vanish with its market's bids. |
 | A trader's first limit, in the middle of a day | Every trader's opening figures are read and saved once a day, except on the cluster's first. Positions keep no times of trades from which to work them out later. | Counting from when the limit is set, which was built first. It saved a revision a day, but an operator who set a limit because of a bad morning found that morning left out. |
@@ -35,4 +36,4 @@ The audit excuses a kill switch there, but its records name no breach. It needs 
 
 ## On real processes
 On three routers and two shards, a fall in the market breached a limit of $200. The trader's bid and opening stop were cancelled, and its closing stop stayed. The breach outlasted a restart of all routers, and `admin unkill trader` lifted it.
-That command answers "No kill switch is on.", and does not mention the breach.
+That command answered only "No kill switch is on." It now says that the breach is lifted, that the trader may lose the whole limit again, and how to allow less.

@@ -60,7 +60,9 @@ class OrderCommandsTest {
         terminal.await("admin history", "found T5 past the limit on daily loss");
         assertThat(terminal.refused("buy C3 1 0.80 --as T5")).contains("limit on daily loss", "admin unkill trader T5");
         assertThat(terminal.ok("sell C3 1 0.20 --as T5 --reduce-only")).contains("Status filled");
-        terminal.ok("admin unkill trader T5");
+        assertThat(terminal.ok("admin unkill trader T5"))
+                .contains("Lifted T5's breach", "counts afresh", "--daily-loss");
+        assertThat(terminal.ok("admin unkill trader T5")).doesNotContain("breach");
         assertThat(terminal.ok("buy C3 1 0.80 --as T5")).contains("Status filled");
     }
 

@@ -61,7 +61,18 @@ final class RiskCalls {
                     LocalRouter.RESCUE_KEY_FILE
                             + " can only turn a switch on; turning one off needs an operator's key");
         }
+        Desk before = editor.desk();
         return editor.change(call, new DeskChange.SetKill(kill, body.flag("on")))
-                .thenApply(desk -> HttpAnswer.ok(desk.kills(), DeskJson::kills));
+                .thenApply(desk -> HttpAnswer.ok(desk.kills(), (out, kills) -> {
+                    DeskJson.kills(out, kills);
+                    if (liftedAtMicros(desk, kill) > liftedAtMicros(before, kill)) {
+                        out.flag("breachLifted", true);
+                    }
+                }));
+    }
+
+    private static long liftedAtMicros(Desk desk, Kill kill) {
+        Trader trader = kill.scope() == Kill.Scope.TRADER ? desk.trader(kill.name()) : null;
+        return trader == null || trader.loss() == null ? 0 : trader.loss().liftedAtMicros();
     }
 }

@@ -40,11 +40,22 @@ final class RiskCommands {
                             "PUT",
                             admin("kills"),
                             body().put("scope", scope).put("name", covered).put("on", this instanceof KillOn)),
-                    (out, now) -> out.line(
-                            now,
-                            now.path("kills").isEmpty()
-                                    ? "No kill switch is on."
-                                    : "Kill switches that are on: {kills}"));
+                    (out, now) -> {
+                        if (now.has("breachLifted")) {
+                            out.line(
+                                    now,
+                                    "Lifted " + covered
+                                            + "'s breach of the limit on daily loss. The loss counts afresh from now, so "
+                                            + covered
+                                            + " may lose the whole limit again today. To allow less, run 'admin limits --trader "
+                                            + covered + " --daily-loss DOLLARS'.");
+                        }
+                        out.line(
+                                now,
+                                now.path("kills").isEmpty()
+                                        ? "No kill switch is on."
+                                        : "Kill switches that are on: {kills}");
+                    });
         }
     }
 

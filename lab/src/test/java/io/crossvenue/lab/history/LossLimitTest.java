@@ -31,7 +31,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Ann may lose $500 a day. */
 @Tag("slow")
@@ -150,15 +149,7 @@ class LossLimitTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aBreachStopsTheOtherShardsWhileShard0IsAway(boolean dayEndsMeanwhile) {
-        routers = Routers.spread(1, 2, 5);
-        String contract = OrderIds.shardOfContract("C0", 2) == 1 ? "C0" : Routers.onAnotherShard(2);
-        routers.venueContracts = 100;
-        routers.restartVenueAs(VenueSettings.Finality.ORDERED);
-        routers.runFor(5_000);
-        limitAnn();
-        quote(contract, "0.49", "0.51");
-        change(new DeskChange.Adjust(
-                List.of(new Adjustment("held", "ann", contract, "alder", Sizes.of(10_000), 5_000, 0, "", "ops", 0))));
+        String contract = holdOnShard(1);
         Terms bid = new Terms(Side.BUY, Outcome.YES, 1_00, 1_000, TimeInForce.GTC, 0, OrderOptions.NONE);
         routers.ask(front -> front.submit(new OrderKey("ann", contract, "opening"), bid));
         routers.await(() -> routers.liveAtVenue() == 1);
@@ -206,7 +197,6 @@ class LossLimitTest {
     }
 
     @Test
-    @ExpectedToFail("routers keep a shard's last figures only in memory")
     void aLossOnAShardThatIsAwayOutlastsARestartOfEveryRouter() {
         routers = Routers.spread(1, 2, 5);
         List<String> contracts = List.of("C0", Routers.onAnotherShard(2));
@@ -226,6 +216,98 @@ class LossLimitTest {
         lose(contracts.get(onShard0), 300);
 
         assertThat(isBreached()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aLossOnAShardThatIsAwayOutlastsTheDeathOfAllRoutersAtOnce(int shardAway) {
+        String falling = holdOnShard(1 - shardAway);
+        lose(contractOn(shardAway), 300);
+
+        routers.nodes.forEach(node -> node.host.kill());
+        startAllBut(routers.majorityOnlyOf(shardAway));
+        assertThat(isBreachedOn(1 - shardAway)).isFalse();
+
+        quote(falling, "0.46", "0.48");
+        assertThat(isBreachedOn(1 - shardAway)).isTrue();
+    }
+
+    @Test
+    void aGainOnAShardThatIsAwayOutlastsRestarts() {
+        String falling = holdOnShard(0);
+        lose(contractOn(1), -300);
+        quote(falling, "0.42", "0.44");
+
+        routers.nodes.forEach(node -> node.host.kill());
+        startAllBut(routers.majorityOnlyOf(1));
+        assertThat(isBreached()).isFalse();
+
+        quote(falling, "0.40", "0.42");
+        assertThat(ann().loss().breachMicros()).isEqualTo(600_000_000);
+    }
+
+    @Test
+    void aRouterThatReturnsWithOldFiguresInventsNoBreach() {
+        String falling = holdOnShard(0);
+        lose(contractOn(1), 400);
+        Node stale = routers.majorityOnlyOf(0).get(1);
+        stale.host.kill();
+        routers.runFor(3_000);
+        lose(contractOn(1), -400);
+        routers.majorityOnlyOf(1).forEach(node -> node.host.kill());
+        quote(falling, "0.45", "0.47");
+
+        stale.start();
+        routers.runFor(15_000);
+        assertThat(isBreached()).isFalse();
+
+        quote(falling, "0.43", "0.45");
+        assertThat(ann().loss().breachMicros()).isEqualTo(600_000_000);
+    }
+
+    @Test
+    void aDayThatBeganWhileShard0WasAwayOutlastsRestarts() {
+        String falling = holdOnShard(1);
+        startADayInAMinute();
+        List<Node> away = routers.majorityOnlyOf(0);
+        away.forEach(node -> node.host.kill());
+        routers.runFor(62_000);
+        quote(falling, "0.46", "0.48");
+
+        routers.nodes.stream().filter(node -> !away.contains(node)).forEach(node -> node.host.kill());
+        startAllBut(away);
+        assertThat(isBreachedOn(1)).isFalse();
+
+        quote(falling, "0.43", "0.45");
+        assertThat(isBreachedOn(1)).isTrue();
+    }
+
+    /** On five routers and two shards, Ann is limited and holds 10,000 of the contract that is returned, at 0.50. */
+    private String holdOnShard(int shard) {
+        routers = Routers.spread(1, 2, 5);
+        String contract = contractOn(shard);
+        routers.venueContracts = 100;
+        routers.restartVenueAs(VenueSettings.Finality.ORDERED);
+        routers.runFor(5_000);
+        limitAnn();
+        quote(contract, "0.49", "0.51");
+        change(new DeskChange.Adjust(
+                List.of(new Adjustment("held", "ann", contract, "alder", Sizes.of(10_000), 5_000, 0, "", "ops", 0))));
+        return contract;
+    }
+
+    private static String contractOn(int shard) {
+        return OrderIds.shardOfContract("C0", 2) == shard ? "C0" : Routers.onAnotherShard(2);
+    }
+
+    private void startAllBut(List<Node> away) {
+        routers.nodes.stream().filter(node -> !away.contains(node)).forEach(Node::start);
+        routers.runFor(15_000);
+    }
+
+    private boolean isBreachedOn(int shard) {
+        return routers.ask(front -> front.health(shard)).alerts().stream()
+                .anyMatch(alert -> alert.text().contains("ann has lost 600"));
     }
 
     private void limitAnn() {

@@ -18,11 +18,12 @@ import org.jspecify.annotations.Nullable;
 final class LossSaver {
     private final Supplier<ClusterFront> front;
     private final Map<String, CompletableFuture<?>> breaching = new HashMap<>();
-    private Map<String, LossCount.Step> unsaved = Map.of();
+    private Map<String, LossCount.Step> unsaved;
     private CompletableFuture<?> counting = CompletableFuture.completedFuture(null);
 
-    LossSaver(Supplier<ClusterFront> front) {
+    LossSaver(Supplier<ClusterFront> front, List<LossCount.Step> left) {
         this.front = front;
+        unsaved = byTrader(left);
     }
 
     @Nullable
@@ -33,7 +34,7 @@ final class LossSaver {
 
     /** Call it again with all that the desk still lacks. */
     void save(List<LossCount.Step> steps) {
-        unsaved = steps.stream().collect(Collectors.toMap(LossCount.Step::trader, step -> step));
+        unsaved = byTrader(steps);
         breaching.values().removeIf(CompletableFuture::isDone);
         steps.stream().filter(LossSaver::breaches).forEach(this::saveBreach);
         List<LossCount.Step> counts =
@@ -51,6 +52,10 @@ final class LossSaver {
                     step.trader(),
                     name -> front.get().change(Revision.UPKEEP, new DeskChange.BreachLossLimit(name, step.after())));
         }
+    }
+
+    private static Map<String, LossCount.Step> byTrader(List<LossCount.Step> steps) {
+        return steps.stream().collect(Collectors.toMap(LossCount.Step::trader, step -> step));
     }
 
     private static boolean breaches(LossCount.Step step) {

@@ -4,9 +4,12 @@ import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.LossCount;
 import io.crossvenue.core.desk.Trader;
+import io.crossvenue.platform.Host;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.replication.Placement;
+import io.crossvenue.replication.peer.Peers;
 import io.crossvenue.router.front.ClusterFront;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -24,6 +27,8 @@ public final class LossWatch {
     private static final long RETRY_NS = 20 * Time.MILLIS;
     /** A shard that has not answered by then counts as it last did. */
     private static final long PATIENCE_NS = 500 * Time.MILLIS;
+    /** How long the other routers have to tell of a later reading of such a shard. */
+    private static final long OTHERS_NS = 250 * Time.MILLIS;
     /** A gain on a shard that is still starting may make up for a loss on another, so a first answer is awaited for longer. */
     private static final long FIRST_PATIENCE_NS = 5_000 * Time.MILLIS;
 
@@ -31,6 +36,8 @@ public final class LossWatch {
     private final Supplier<Placement> placement;
     private final Supplier<ClusterFront> front;
     private final List<ShardProfits> shards = new ArrayList<>();
+    private final LossFile file;
+    private final LastReadings readings;
     private final LossSaver saver;
     private Desk desk = Desk.EMPTY;
     private List<String> watched = List.of();
@@ -41,12 +48,19 @@ public final class LossWatch {
     private long watchingSinceNs;
     private boolean checking;
 
-    /** The front is asked for only once some trader is watched. */
-    public LossWatch(Loop loop, Supplier<Placement> placement, Supplier<ClusterFront> front) {
+    /** The front is asked for only once some trader is watched. Call it from outside any loop. */
+    public LossWatch(Host host, Path dataDir, Loop loop, Supplier<Placement> placement, Supplier<ClusterFront> front) {
         this.loop = loop;
         this.placement = placement;
         this.front = front;
-        saver = new LossSaver(front);
+        file = new LossFile(host, dataDir);
+        LossFile.Contents saved = file.load();
+        readings = new LastReadings(saved.readings());
+        saver = new LossSaver(front, saved.unsaved());
+    }
+
+    public void link(Peers peers, int self) {
+        readings.link(peers, loop, self);
     }
 
     /** A new limit, or a lifted breach, must have its count's start read before the trader's next fill. */
@@ -96,22 +110,49 @@ public final class LossWatch {
             shards.add(new ShardProfits(traders -> front.get().profits(shard, traders)));
         }
         checking = true;
+        long beganNs = loop.nowNs();
+        long nowMicros = front.get().clockMicros();
         Desk asOf = desk;
         List<String> traders = watched;
         CompletableFuture<Boolean> read = new CompletableFuture<>();
         Loop.Timer patience = loop.schedule(PATIENCE_NS, () -> read.complete(false));
-        CompletableFuture.allOf(
-                        shards.stream().map(shard -> shard.refresh(traders)).toArray(CompletableFuture<?>[]::new))
+        CompletableFuture.allOf(shards.stream()
+                        .map(shard -> shard.refresh(traders, nowMicros))
+                        .toArray(CompletableFuture<?>[]::new))
                 .whenComplete((all, failure) -> read.complete(failure == null));
         read.thenAccept(whole -> loop.execute(() -> {
             patience.cancel();
-            boolean judged = whole || loop.nowNs() - watchingSinceNs >= FIRST_PATIENCE_NS;
-            if (judged) {
-                judge(asOf, traders);
+            takeReadings();
+            if (whole) {
+                finish(asOf, traders, beganNs);
+            } else {
+                readings.askOthers();
+                if (loop.nowNs() - watchingSinceNs >= FIRST_PATIENCE_NS) {
+                    loop.schedule(OTHERS_NS, () -> finish(asOf, traders, beganNs));
+                } else {
+                    checkAgainIn(RETRY_NS);
+                }
             }
-            checking = false;
-            checkIn(listedDayMicros == 0 ? 0 : judged ? EVERY_NS : RETRY_NS);
         }));
+    }
+
+    private void takeReadings() {
+        for (int shard = 0; shard < shards.size(); shard++) {
+            Reading reading = shards.get(shard).take();
+            if (reading != null) {
+                readings.read(shard, reading);
+            }
+        }
+    }
+
+    private void finish(Desk asOf, List<String> traders, long beganNs) {
+        judge(asOf, traders);
+        checkAgainIn(Math.max(RETRY_NS, beganNs + EVERY_NS - loop.nowNs()));
+    }
+
+    private void checkAgainIn(long delayNs) {
+        checking = false;
+        checkIn(listedDayMicros == 0 ? 0 : delayNs);
     }
 
     /** Against the desk from before the reading, so that no count starts from profits that are older than it is. */
@@ -119,15 +160,27 @@ public final class LossWatch {
         LossRule rule = LossRule.at(front.get().clockMicros(), asOf);
         List<LossCount.Step> steps = new ArrayList<>();
         for (String name : traders) {
-            List<@Nullable Long> profits = new ArrayList<>();
-            shards.forEach(shard -> profits.add(shard.of(name)));
             LossCount saved = Objects.requireNonNull(asOf.trader(name)).loss();
-            LossCount count =
-                    rule.next(saver.latest(name, saved), asOf.limitsOf(name).dailyLossMicros(), profits);
+            LossCount latest = saver.latest(name, saved);
+            List<@Nullable Long> profits = new ArrayList<>();
+            for (int shard = 0; shard < shards.size(); shard++) {
+                Reading reading = readings.of(shard);
+                profits.add(
+                        reading == null || predates(reading, latest, shard)
+                                ? null
+                                : reading.micros().get(name));
+            }
+            LossCount count = rule.next(latest, asOf.limitsOf(name).dailyLossMicros(), profits);
             if (!count.equals(saved)) {
                 steps.add(new LossCount.Step(name, saved, count));
             }
         }
         saver.save(steps);
+        file.save(new LossFile.Contents(readings.all(), steps));
+    }
+
+    /** A reading from before the count's start says nothing of what has been lost since. */
+    private static boolean predates(Reading reading, @Nullable LossCount count, int shard) {
+        return count != null && reading.atMicros() < count.sinceMicros() && count.profitOn(shard) != LossCount.UNREAD;
     }
 }

@@ -8,28 +8,31 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** What one shard last said of traders' profits. That stands while the shard is away. */
+/** Reads traders' profits from one shard, in pages. */
 final class ShardProfits {
     private static final int TRADERS_PER_READ = 500;
 
     private final Function<List<String>, CompletableFuture<Notice.ProfitsAre>> read;
-    private Map<String, Long> known = Map.of();
+    private @Nullable Reading untaken;
     private CompletableFuture<?> reading = CompletableFuture.completedFuture(null);
 
     ShardProfits(Function<List<String>, CompletableFuture<Notice.ProfitsAre>> read) {
         this.read = read;
     }
 
+    /** The reading that has ended since the last call, if one has. */
     @Nullable
-    Long of(String trader) {
-        return known.get(trader);
+    Reading take() {
+        Reading taken = untaken;
+        untaken = null;
+        return taken;
     }
 
     /** No second reading begins beside one that is slow. The result fails if the shard does not answer. */
-    CompletableFuture<?> refresh(List<String> traders) {
+    CompletableFuture<?> refresh(List<String> traders, long nowMicros) {
         if (reading.isDone()) {
             Map<String, Long> fresh = new HashMap<>();
-            reading = readFrom(0, traders, fresh).thenRun(() -> known = fresh);
+            reading = readFrom(0, traders, fresh).thenRun(() -> untaken = new Reading(nowMicros, fresh));
         }
         return reading;
     }
