@@ -9,7 +9,11 @@ The same followed if only the dropped copy had the contract, and an operator lis
 **Fix.** Only a contract's own shard may hold positions under its name. At every revision, `Renaming` moves any others to a name such as `RAIN.dropped-1`, and raises an alert. So a pick and a later listing are one case.
 It is the code that served [a name that was listed again](pick-after-a-freed-name.md), so later fills and busts follow the position.
 
-Limits still do not count the renamed size until an operator moves it, with two adjustments that the runbook gives. A pick leaves the desk's kill switch on, so that can come before the next order. A later listing stops nothing.
+Limits cannot count the renamed size until an operator moves it, with two adjustments that the runbook gives. At first nothing stopped the contract meanwhile. Now three rules do:
+
+- A pick turns on the kill switch of each contract that the copies place differently, since the old shard may be away.
+- The old shard turns that switch on whenever it holds unpaid size or a working order there (`UncountedPositions`). That covers a late fill or bust after the move, and a switch that was lifted too soon. It looks ten times a second.
+- A later listing on another shard gets 409, which names the shard that has the positions.
 
 | Other option | Why not |
 |---|---|

@@ -15,6 +15,7 @@ The shard refused orders and reads until `admin reopen --positions-checked`. One
 | Take the payments back from the old settlements | They are dropped at about the age at which a name is freed: 80 of the 5,200 were left. |
 
 **What is left.** Positions that a shard no longer has still cannot be paid back. That is so beyond the 16 MiB, which 131,072 customers pass, for a name freed before the upgrade, and where history has dropped the fork.
-The alert says that settlements count those payments, and the runbook has their readers take them back.
+The first remedy had the operator tell every reader to take those payments back, while the cursors stayed valid. Now the shard drops all its rows, which ends every cursor with 409, and makes them again from the results that stand, as at an upgrade.
+Only rows of freed names are not made again, and those are older than `retentionDays`. `PositionRewindTest.settlementsThenStartAgainFromWhatStands` has the case.
 
 **Tests.** `CustomersTest.aPickThatDropsAContractsEndGivesCustomersTheirPositionsBackAndTakesBackWhatWasPaid` has taken over the marked test's 5,001 customers. It picks before, during and after the sweep, each through a snapshot, and demands exact sums. The marked test had also allowed a sum of nothing.

@@ -25,6 +25,31 @@ class BrokerCommandsTest {
     private final Terminal terminal = new Terminal(CLUSTER);
 
     @Test
+    void anAdjustmentMayReduceAPositionOfATradersFormerRole() {
+        terminal.ok("admin trader carl --role trader");
+        terminal.ok("admin adjust carl C2 alder 5 0.5 --id own");
+        terminal.ok("admin adjust carl C2 alder -5 0.5 --id own-out");
+        terminal.ok("admin trader carl --role broker");
+        terminal.ok("admin adjust carl C2 alder -3 0.5 --id eve --account eve");
+        terminal.ok("admin adjust carl C2 alder 3 0.5 --id eve-out --account eve");
+        terminal.ok("admin unadjust own-out");
+
+        for (String wrong : List.of("alder -6", "alder 1", "birch -5")) {
+            assertThat(terminal.refused("admin adjust carl C2 " + wrong + " 0.5 --id wrong"))
+                    .contains("must name a customer");
+        }
+        terminal.ok("admin adjust carl C2 alder -5 0.5 --id own-again");
+        terminal.ok("admin adjust carl C2 alder -5 0.5 --id own-again");
+        terminal.ok("admin trader carl --role trader");
+        terminal.ok("admin unadjust eve-out");
+
+        assertThat(terminal.refused("admin adjust carl C2 alder 4 0.5 --id wrong --account eve"))
+                .contains("takes no account");
+        terminal.ok("admin adjust carl C2 alder 3 0.5 --id eve-again --account eve");
+        terminal.ok("admin trader carl --role broker"); // Nothing is left in its way.
+    }
+
+    @Test
     void customersGoFromAnOrderToAPayoutAndTheirNamesStayText(@TempDir Path folder) throws Exception {
         String odd = "=1+1,\"é/";
         String cell = "\"'=1+1,\"\"é/\"";

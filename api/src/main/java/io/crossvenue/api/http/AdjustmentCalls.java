@@ -33,11 +33,11 @@ final class AdjustmentCalls {
                 call.body(AdjustmentJson.FIELDS), call.trader().name());
         DeskChange change = new DeskChange.Adjust(List.of(asked));
         Desk basis = editor.desk();
-        // Only the contract's shard knows what is carried. Its answer holds only until another adjustment is booked.
+        // Only the contract's shard knows what is held. Its answer holds only until another adjustment is booked.
         return answer(
                 asked,
-                asked.carried() && basis.adjustments().get(asked.id()) == null
-                        ? front.checkCarried(basis.version(), asked)
+                asked.onlyReduces(basis) && basis.adjustments().get(asked.id()) == null
+                        ? front.checkAdjustment(basis.version(), asked)
                                 .thenCompose(fits -> editor.amend(call, basis, change))
                         : editor.change(call, change));
     }

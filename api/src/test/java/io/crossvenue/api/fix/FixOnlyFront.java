@@ -124,7 +124,7 @@ abstract class FixOnlyFront implements Front {
     }
 
     @Override
-    public CompletableFuture<?> checkCarried(DeskVersion basis, Adjustment adjustment) {
+    public CompletableFuture<?> checkAdjustment(DeskVersion basis, Adjustment adjustment) {
         return checkListings(List.of());
     }
 

@@ -197,7 +197,7 @@ final class ScriptedFront implements Front {
     volatile Runnable afterRetirementCheck = () -> {};
 
     @Override
-    public CompletableFuture<?> checkCarried(DeskVersion basis, Adjustment adjustment) {
+    public CompletableFuture<?> checkAdjustment(DeskVersion basis, Adjustment adjustment) {
         return checkListings(List.of());
     }
 

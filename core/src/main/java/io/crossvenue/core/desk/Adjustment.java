@@ -109,6 +109,11 @@ public record Adjustment(
         return Holders.name(trader, account);
     }
 
+    /** Whether it may only take out what is held: carried size, or a position from before the trader's role changed. */
+    public boolean onlyReduces(Desk desk) {
+        return carried || desk.isBroker(trader) == account.isEmpty();
+    }
+
     public boolean sameTermsAs(Adjustment other) {
         return booked("", 0).equals(other.booked("", 0));
     }

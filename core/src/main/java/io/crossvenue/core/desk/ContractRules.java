@@ -66,13 +66,7 @@ public final class ContractRules {
                     RefusalCode.ID_IN_USE,
                     "adjustment " + asked.id() + " was booked and has been undone; to have it back, use a new id");
         }
-        Trader trader = Desk.known("trader", desk::trader, asked.trader());
-        // An undo names the holder of its adjustment, whatever the trader's role has become.
-        Refusal.require(
-                asked.isUndo() || trader.broker() != asked.account().isEmpty(),
-                trader.broker()
-                        ? trader.name() + " is a broker, so its adjustment must name a customer in account"
-                        : trader.name() + " is not a broker, so its adjustment takes no account");
+        Desk.known("trader", desk::trader, asked.trader());
         Desk.known("venue", desk::venue, asked.venue());
         // A late bust can leave size in a retired contract, and only an adjustment takes that out.
         if (desk.ends().retired(asked.contract()) == null) {

@@ -31,11 +31,23 @@ final class StandingStops {
             others.forEach(other -> stops.revokeAsIn(other, trader -> !trader.operator()));
         }
         others.forEach(other -> other.traders().forEach(stops::breachAs));
-        Stream.concat(others.stream().flatMap(other -> other.kills().stream()), Stream.of(Kill.DESK))
+        Stream.concat(
+                        others.stream().flatMap(other -> Stream.concat(other.kills().stream(), moved(other, base))),
+                        Stream.of(Kill.DESK))
                 .distinct()
                 .filter(stops.desk::knows)
                 .forEach(kill -> stops.add(new DeskChange.SetKill(kill, true)));
         return new DeskChange.Together(List.copyOf(stops.changes));
+    }
+
+    /** The other copy's shard may hold some of these contracts, and be away, so that it cannot stop them itself. */
+    private static Stream<Kill> moved(Desk other, Desk base) {
+        return other.contracts().stream()
+                .filter(theirs -> {
+                    Contract own = base.contract(theirs.name());
+                    return own != null && !Objects.equals(own.shard(), theirs.shard());
+                })
+                .map(theirs -> new Kill(Kill.Scope.CONTRACT, theirs.name()));
     }
 
     /** To take all of a trader's keys also takes those that only this copy had given by then. An operator's role goes likewise. */

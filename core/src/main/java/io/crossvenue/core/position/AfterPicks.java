@@ -14,7 +14,12 @@ public record AfterPicks(List<Renamed> renamed, String doubt) {
     static final AfterPicks NONE = new AfterPicks(List.of(), "");
 
     /** See {@link Renaming}. The contract's orders up to this number trade in {@code to}. */
-    public record Renamed(String contract, long lastOrder, String to) {}
+    public record Renamed(String contract, long lastOrder, String to) {
+        public String describeUncounted() {
+            return "the limits of " + contract + " cannot count what this shard holds as " + to
+                    + ", so its kill switch stays on. Move those positions with 'crossvenue admin adjust', and then turn it off";
+        }
+    }
 
     /** The name under which the order's trades are booked. */
     String contractOf(Order order) {

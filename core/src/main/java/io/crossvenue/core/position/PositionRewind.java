@@ -27,6 +27,7 @@ public final class PositionRewind {
     private final DeskRewind rewind;
     private final List<Later> later = new ArrayList<>();
     private final List<String> alerts = new ArrayList<>();
+    private boolean anyLost;
 
     /**
      * The positions in a contract that the dropped copy listed under a freed name.
@@ -58,7 +59,11 @@ public final class PositionRewind {
             positions.putBack(row);
             positions.takeBack(row.freed().desk(), rewind.aloneAtFork(row.freed()));
         }
-        return rewind.atFork(List.copyOf(first.values()));
+        Desk atFork = rewind.atFork(List.copyOf(first.values()));
+        if (anyLost) {
+            positions.restartSettlements(atFork);
+        }
+        return atFork;
     }
 
     /** The names that the dropped copy has freed, oldest first. One that is no longer kept has no positions, and raises a doubt. */
@@ -113,10 +118,11 @@ public final class PositionRewind {
                 .filter(each -> sure.contains(each.name()) || !keptNames.contains(each.name()))
                 .toList();
         boolean all = keptAfter <= rewind.shared() || (rewind.knowsFork() && rewind.namesAllFreed(keptAfter));
-        if (!lost.isEmpty() || !all) {
+        anyLost = !lost.isEmpty() || !all;
+        if (anyLost) {
             String doubt = "the dropped copy of the desk had freed the names of "
                     + DeskSteps.named(lost.stream().map(FreedName::name).toList(), all)
-                    + ", and this shard no longer has those positions. Their sizes are missing, and the traders' totals and settlements count what"
+                    + ", and this shard no longer has those positions. Their sizes are missing, and the traders' totals count what"
                     + " that copy paid, so it takes no order and shows no position. Book any difference with 'crossvenue admin adjust',"
                     + " and then run: crossvenue admin reopen --positions-checked";
             positions.afterPicks = positions.afterPicks.withDoubt(doubt);

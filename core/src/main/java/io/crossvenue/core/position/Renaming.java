@@ -1,7 +1,10 @@
 package io.crossvenue.core.position;
 
+import io.crossvenue.core.Refusal;
+import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskSteps;
+import io.crossvenue.core.desk.Shards;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -35,7 +38,33 @@ public final class Renaming {
                 : Optional.of(
                         "contracts that traded on this shard are now listed on another. Their earlier fills are kept under new names: "
                                 + DeskSteps.named(renamed, true)
-                                + ". Limits and reduce-only orders do not count them until you move them with 'crossvenue admin adjust'");
+                                + ". Those contracts' kill switches stay on until you have moved them with 'crossvenue admin adjust'");
+    }
+
+    /** The contracts that another shard lists, while this one has unpaid size or working orders in them. */
+    public List<AfterPicks.Renamed> uncounted(Desk desk) {
+        return positions.afterPicks.renamed().stream()
+                .filter(row -> positions.complete()
+                        && desk.contract(row.contract()) != null
+                        && !positions.isOfShard(desk, row.contract()))
+                .filter(row -> !positions.in(row.contract()).tradable().isEmpty()
+                        || positions
+                                .unpaid(row.to(), desk.ends().lastResults(row.to()))
+                                .isPresent())
+                .toList();
+    }
+
+    /** Throws a {@link Refusal} if a new contract would go to another shard, while this one has positions under its name. */
+    public void requireNoneLeftBehind(Contract next, Desk desk) {
+        if (desk.contract(next.name()) == null && !positions.in(next.name()).isEmpty()) {
+            PositionState.Start start = positions.start();
+            if (Shards.of(next, start.shards()) != start.shard()) {
+                throw new Refusal(
+                        Refusal.Kind.CONFLICT,
+                        "shard " + start.shard() + " still has positions in " + next.name()
+                                + ", so list it on that shard, or under another name");
+            }
+        }
     }
 
     /** The positions of all but these holders. One whose bookings have all been taken back is dropped. */

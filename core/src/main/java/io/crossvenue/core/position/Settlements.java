@@ -105,12 +105,23 @@ public final class Settlements {
         if (from.number() < first.number()) {
             throw new Refusal(
                     Refusal.Kind.CONFLICT,
-                    "settlements since after are no longer kept (see retentionDays); an empty one gives all that are");
+                    "settlements since after are no longer kept, for their age (see retentionDays) or after a pick of a forked desk."
+                            + " An empty one gives all that are. Compare each position's sum with what you have paid,"
+                            + " and take back what you have paid for a contract that has no result now");
         }
         return new Part(
                 from((int) Math.min(pages.size(), (from.number() - first.number()) / PAGE_ROWS), PAGES_READ),
                 from,
                 end);
+    }
+
+    /** Drops every row, and ends every cursor. */
+    void clear() {
+        pages.clear();
+        newest.truncate(0);
+        bytes = 0;
+        end = new SettlementMark(end.number() + 1, end.hash());
+        newestStart = end;
     }
 
     /** Dates the pages that have filled, and drops those that filled longer ago than this. Returns whether it changed any. */

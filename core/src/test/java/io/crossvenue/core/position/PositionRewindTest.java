@@ -2,8 +2,10 @@ package io.crossvenue.core.position;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.crossvenue.core.desk.AddedShard;
+import io.crossvenue.core.desk.Adjustment;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
@@ -19,6 +21,7 @@ import io.crossvenue.core.order.Listing;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Outcome;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -124,6 +127,47 @@ class PositionRewindTest {
     }
 
     @Test
+    void settlementsThenStartAgainFromWhatStands() {
+        BrokerBooks shard = new BrokerBooks();
+        shard.trade("B/a", "C", "alder", 2, 5_000);
+        shard.trade("B/a", "D", "alder", 3, 5_000);
+        shard.trade("ann", "D", "alder", 4, 5_000);
+        shard.resolve("D", "", 10_000);
+        shard.sweepAll();
+        Ledger atFork = shard.ledger.copy(order -> {});
+        shard.change(OTHER_EDIT);
+        Desk picked = shard.ledger.desk();
+        shard.ledger = atFork;
+        shard.takeOver();
+        for (int i = 0; i < FreedPositions.BYTES_MAX / 500 / 1_000 + 1; i++) {
+            String prefix = i + "-";
+            shard.change(new DeskChange.Adjust(IntStream.range(0, 1_000)
+                    .mapToObj(n -> new Adjustment(prefix + n, "ann", "C", "alder", 100, 100, 0, "", "ops", 0))
+                    .toList()));
+        }
+        shard.change(ending("C"));
+        shard.change(new DeskChange.FreeNames(List.of("C")));
+        shard.sweepAll();
+        SettlementMark cursor = shard.ledger.positions().settlements.end();
+
+        shard.meet(picked);
+        shard.meet(DeskCopies.pick(shard.ledger.desk(), picked.version().id(), 7, "ops", shard.nowMicros));
+        shard.restore();
+        shard.adjust("B/a", "C", "alder", 2);
+        shard.resolve("C", "", 0);
+        shard.sweepAll();
+
+        assertThatThrownBy(() -> shard.ledger.positions().settlements.after(cursor))
+                .hasMessageContainingAll("pick", "take back");
+        assertThat(shard.settlements())
+                .extracting(Settlement::holder, Settlement::contract, Settlement::size, Settlement::payout)
+                .containsExactlyInAnyOrder(
+                        tuple("B/a", "C", Sizes.of(2), 0),
+                        tuple("B/a", "D", Sizes.of(3), 10_000),
+                        tuple("ann", "D", Sizes.of(4), 10_000));
+    }
+
+    @Test
     void anAddedShardIsInDoubtOfALostNameThatThePickedCopyNeverHad() {
         books = new Books(LedgerRules.FROM_0_6, 1);
         books.change(new DeskChange.OpenShard(new AddedShard(1, false)));
@@ -151,6 +195,7 @@ class PositionRewindTest {
         shard.takeOver();
         shard.list("E");
         shard.trade("ann", "E", "alder", 7, 5_000);
+        Order late = shard.trade("B/b", "E", "alder", 1, 5_000);
         Order busted = shard.trade("ann", "E", "alder", 2, 5_000);
         shard.trade("B/a", "E", "alder", 3, 5_000);
         shard.resolve("E", "", 10_000);
@@ -158,6 +203,11 @@ class PositionRewindTest {
         shard.meet(picked);
         shard.meet(DeskCopies.pick(shard.ledger.desk(), picked.version().id(), 7, "ops", shard.nowMicros));
         if (!byThePickedCopy) {
+            Contract next = new Contract("E", "", List.of());
+            Renaming renaming = new Renaming(shard.ledger.positions());
+            renaming.requireNoneLeftBehind(next, shard.ledger.desk());
+            assertThatThrownBy(() -> renaming.requireNoneLeftBehind(next.onShard(1), shard.ledger.desk()))
+                    .hasMessageContaining("shard 0 still has positions in E");
             shard.change(elsewhere);
         }
         shard.restore();
@@ -171,7 +221,13 @@ class PositionRewindTest {
         // The runbook's remedy, as this shard sees it.
         shard.list("E.dropped-1");
         shard.adjust("ann", "E.dropped-1", "alder", -7);
+        shard.adjust("B/b", "E.dropped-1", "alder", -1);
+        assertThat(uncounted(shard)).containsExactly("E");
         shard.adjust("B/a", "E.dropped-1", "alder", -3);
+        assertThat(uncounted(shard)).isEmpty();
+        shard.bust(late);
+        assertThat(uncounted(shard)).containsExactly("E");
+        shard.adjust("B/b", "E.dropped-1", "alder", 1);
         shard.resolve("E", "", 10_000);
         shard.retire("E.dropped-1");
         shard.sweepAll();
@@ -181,6 +237,13 @@ class PositionRewindTest {
                         .mapToLong(Settlement::cashMicros)
                         .sum())
                 .isZero();
+    }
+
+    private static List<String> uncounted(BrokerBooks shard) {
+        return new Renaming(shard.ledger.positions())
+                .uncounted(shard.ledger.desk()).stream()
+                        .map(AfterPicks.Renamed::contract)
+                        .toList();
     }
 
     private void assertInDoubt(String names) {

@@ -8,11 +8,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.cancel.Lease;
 import io.crossvenue.core.cancel.OrderSelection;
+import io.crossvenue.core.desk.Adjustment;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.desk.OwnRows;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.core.order.OrderKey;
@@ -375,12 +377,33 @@ class AddedShardTest {
     @Test
     void aPickThatMovesAContractLeavesOnePositionInIt() {
         pickACopyWithTheContractOnShard0();
+        OrderKey another = new OrderKey("ann", NEW.contract(), "another");
+        Kill kill = new Kill(Kill.Scope.CONTRACT, NEW.contract());
 
-        trade(new OrderKey("ann", NEW.contract(), "another"));
+        assertThatThrownBy(() -> trade(another)).hasMessageContaining("kill switch is on for contract");
+        routers.ask(front -> front.change("ops", new DeskChange.SetKill(kill, false)));
+        routers.await(() -> routers.ask(Front::confirmDesk).kills().contains(kill));
+
+        String left = routers.ask(front -> front.positions("ann", "", "", 10))
+                .rows()
+                .get(0)
+                .name();
+        assertThat(left).startsWith(NEW.contract() + ".dropped-");
+        routers.ask(front -> front.change(
+                "ops", new DeskChange.PutContracts(List.of(new Contract(left, "", List.of()).onShard(1)))));
+        routers.ask(front -> front.change(
+                "ops",
+                new DeskChange.Adjust(List.of(
+                        new Adjustment("out", "ann", left, "alder", -Sizes.of(7), 5_000, 0, "", "ops", 0),
+                        new Adjustment("in", "ann", NEW.contract(), "alder", Sizes.of(7), 5_000, 0, "", "ops", 0)))));
+        routers.ask(front -> front.change("ops", new DeskChange.SetKill(kill, false)));
+        routers.runFor(1_000);
+        trade(another);
 
         assertThat(routers.ask(front -> front.positions("ann", NEW.contract(), "", 10))
                         .rows())
-                .hasSize(1);
+                .singleElement()
+                .matches(row -> row.size() == Sizes.of(14));
     }
 
     /** Shard 1 is restored a second time, to the history in which it had the contract. */

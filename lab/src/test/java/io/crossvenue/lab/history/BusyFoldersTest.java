@@ -145,7 +145,7 @@ class BusyFoldersTest extends ReleasedFolders {
     private static boolean mayPlace(Routers routers, String contract, long size) {
         Adjustment placing = new Adjustment("try", "ann", contract, "alder", size, 5_000, 0, "", "operator", 0, true);
         return routers.ask(front ->
-                front.checkCarried(front.desk().version(), placing).handle((fits, refusal) -> refusal == null));
+                front.checkAdjustment(front.desk().version(), placing).handle((fits, refusal) -> refusal == null));
     }
 
     /** The position limit leaves room for just what the orders' fills and open sizes have not taken. */

@@ -287,8 +287,8 @@ public interface Front {
     /** Fails with {@code CONFLICT} unless the venue's kill switch is on, and no shard has an unsettled child or an unpaid position there. */
     CompletableFuture<?> checkVenueRetirement(String venue);
 
-    /** Fails with {@code CONFLICT} unless the trader has that much carried size, with all adjustments up to that version of the desk. */
-    CompletableFuture<?> checkCarried(DeskVersion basis, Adjustment adjustment);
+    /** For one that {@link Adjustment#onlyReduces}. Fails unless that much is held, with all adjustments up to that version of the desk. */
+    CompletableFuture<?> checkAdjustment(DeskVersion basis, Adjustment adjustment);
 
     default CompletableFuture<Order> settleByHand(
             String by, String childId, List<Execution> fills, String note, boolean route) {

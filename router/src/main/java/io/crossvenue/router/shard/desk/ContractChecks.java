@@ -16,7 +16,9 @@ import io.crossvenue.core.market.Market;
 import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Listing;
+import io.crossvenue.core.position.Renaming;
 import io.crossvenue.core.position.SymbolUse;
+import io.crossvenue.core.position.TraderPosition;
 import io.crossvenue.router.call.Caller;
 import io.crossvenue.router.call.Timing;
 import io.crossvenue.router.shard.desk.FilledSymbols.Place;
@@ -93,6 +95,7 @@ public final class ContractChecks {
 
     private void checkListings(List<Contract> proposed, Function<Place, @Nullable Child> lastFilled) {
         ContractRules.check(ahead().desk(), new DeskChange.PutContracts(proposed));
+        proposed.forEach(next -> new Renaming(ahead().positions()).requireNoneLeftBehind(next, ahead().desk()));
         Relisting.check(ahead(), proposed, this::isAnotherMarket);
         proposed.forEach(next -> useIfRelisted(next)
                 .ifPresent(use ->
@@ -114,13 +117,34 @@ public final class ContractChecks {
                 .map(why -> name + " cannot retire while " + why));
     }
 
-    /** The same for an adjustment that gives carried size a venue. If its id has been booked, shard 0 judges it as a repeat. */
-    public void checkCarried(Adjustment asked) {
-        ContractRules.check(ahead().desk(), new DeskChange.Adjust(List.of(asked)));
+    /** The same for an adjustment that {@link Adjustment#onlyReduces}. If its id has been booked, shard 0 judges it as a repeat. */
+    public void checkAdjustment(Adjustment asked) {
+        Desk desk = ahead().desk();
+        ContractRules.check(desk, new DeskChange.Adjust(List.of(asked)));
         ahead().positions().requireComplete();
-        long carried = ahead().positions().of(asked.trader(), asked.contract()).carried();
-        boolean fits = Math.min(0, carried) <= asked.size() && asked.size() <= Math.max(0, carried);
-        if (!fits && ahead().desk().adjustments().get(asked.id()) == null) {
+        if (desk.adjustments().get(asked.id()) != null || !asked.onlyReduces(desk)) {
+            return;
+        }
+        TraderPosition held = ahead().positions().of(asked.holder(), asked.contract());
+        if (asked.carried()) {
+            checkCarried(asked, held.carried());
+        } else {
+            Refusal.require(
+                    isPart(-asked.size(), held.sizeOn(asked.venue())),
+                    asked.trader()
+                            + (asked.account().isEmpty()
+                                    ? " is a broker, so its adjustment must name a customer in account"
+                                    : " is not a broker, so its adjustment takes no account")
+                            + ", unless it only reduces a position from before its role changed");
+        }
+    }
+
+    private static boolean isPart(long size, long whole) {
+        return Math.min(0, whole) <= size && size <= Math.max(0, whole);
+    }
+
+    private static void checkCarried(Adjustment asked, long carried) {
+        if (!isPart(asked.size(), carried)) {
             throw new Refusal(
                     Refusal.Kind.CONFLICT,
                     carried == 0
