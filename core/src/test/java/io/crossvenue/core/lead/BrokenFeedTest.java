@@ -110,6 +110,16 @@ class BrokenFeedTest {
     }
 
     @Test
+    void anOrderDoesNotPayForSpeedWhereSuchAChildNeedsNoWait() {
+        breakTheFeedOfAVenueThatStillAnswers();
+        Terms terms = terms(Side.BUY, 60, 9_000, TimeInForce.IOC);
+
+        long order = shard.submit(terms.with(terms.options().withPayForSpeed(5_000)));
+
+        assertThat(shard.order(order).children()).extracting(Child::venue).containsExactly("B");
+    }
+
+    @Test
     void anOrderThatFindsThatPriceGoneTakesTheNextBestAtOnce() {
         breakTheFeedOfAVenueThatStillAnswers();
         shard.submit(terms(Side.BUY, 60, 9_000, TimeInForce.IOC));

@@ -3,6 +3,7 @@ package io.crossvenue.core.lead;
 import static io.crossvenue.core.lead.TestOrders.on;
 import static io.crossvenue.core.lead.TestOrders.terms;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Finality;
@@ -208,6 +209,23 @@ class PayForSpeedTest {
                 ""));
 
         assertThat(childrenOf(order)).containsExactly("A 100 5000", "A 100 5000", "B 100 5200");
+    }
+
+    @Test
+    void anExplanationHasTheFirstRoundsWaitsAndWhatEveryRoundPaid() {
+        shard.a.drop();
+        shard.b.drop();
+        long order = shard.submit(buy(100, 200));
+
+        shard.b.logOn();
+        shard.waitMillis(5);
+        shard.b.reports(ChildState.FILLED, 100, new Execution("x", 5_200, 100_00, 0));
+
+        assertThat(shard.order(order).children())
+                .extracting(Child::venue, Child::paidForSpeedMicros)
+                .containsExactly(tuple("B", 2_000_000L));
+        assertThat(shard.order(order).arrival().waits())
+                .containsExactly(new PassedOver("A", 5_000, 100_00, PassedOver.Why.VENUE_BUSY));
     }
 
     private void delayA(Delay delay) {

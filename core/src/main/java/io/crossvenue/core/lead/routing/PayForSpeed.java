@@ -47,7 +47,10 @@ record PayForSpeed(Proposals proposals, Liquidity liquidity, Offers offers, Chil
         if (price == 0) {
             return Swap.NONE;
         }
-        List<Offer> quick = quick(taker, sure, round.legs());
+        List<Offer> probes = round.hoped().stream()
+                .filter(leg -> offers.mayProbe(taker, leg))
+                .toList();
+        List<Offer> quick = quick(taker, sure, round.legs(), probes);
         if (round.doubtful() == 0 && quick.equals(sure)) {
             return Swap.NONE;
         }
@@ -116,13 +119,15 @@ record PayForSpeed(Proposals proposals, Liquidity liquidity, Offers offers, Chil
     /**
      * The parts of the offers that need no wait. A colleague who must step aside costs one more trip. A venue that may or
      * may not be slow keeps its leg and gets no more, so that nothing is paid on a guess.
+     *
+     * @param probes the legs that go at once to venues whose feeds are broken
      */
-    private List<Offer> quick(Taker taker, List<Offer> sure, List<Offer> legs) {
+    private List<Offer> quick(Taker taker, List<Offer> sure, List<Offer> legs, List<Offer> probes) {
         Map<Book, LikelyTrip> trips = new HashMap<>();
         long quickestNs = Long.MAX_VALUE;
         for (Offer offer : sure) {
             if (liquidity.ready(offer.book())) {
-                LikelyTrip trip = liquidity.gateway(offer.book()).timing().likelyTrip(taker.nowNs());
+                LikelyTrip trip = trip(taker, offer);
                 trips.put(offer.book(), trip);
                 quickestNs = Math.min(quickestNs, trip.mostNs());
             }
@@ -143,6 +148,15 @@ record PayForSpeed(Proposals proposals, Liquidity liquidity, Offers offers, Chil
                 }
             }
         }
+        for (Offer probe : probes) {
+            if (!slow(trip(taker, probe).leastNs(), quickestNs)) {
+                quick.add(probe);
+            }
+        }
         return quick;
+    }
+
+    private LikelyTrip trip(Taker taker, Offer offer) {
+        return liquidity.gateway(offer.book()).timing().likelyTrip(taker.nowNs());
     }
 }
