@@ -20,7 +20,7 @@ public record Membership(int self, List<Address> routers, int shards, int replic
     public static final int ROUTERS_MAX = 64;
 
     /** After a restore, only a logon as each possible shard shows whether it was forgotten. So this must stay small. */
-    public static final int ADDED_SHARDS_MAX = 3;
+    public static final int ADDED_SHARDS_MAX = 8;
 
     public Membership {
         routers = List.copyOf(routers);

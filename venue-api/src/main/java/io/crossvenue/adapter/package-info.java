@@ -53,6 +53,8 @@
  *       Too small a total would cause an overfill.
  *   <li>If a list selects ended orders by when they were made, say {@code withListsByCreation(true)}. The router asks about each
  *       child that a list lacks, and can then list further back when those are many.
+ *   <li>If a list covers the whole account, say {@code withListsOfAllShards(true)} and put the ids of other shards'
+ *       children in each page's {@code ofOtherShards}. Otherwise a cluster's start logs on as each shard that it may have forgotten.
  *   <li>If the venue lists the fills since a time, say {@code withListedFills(true)} and write {@code listFills}.
  *       Otherwise a fill whose report is lost waits for a list of all open children, which takes a second for each 800.
  *   <li>If the venue is prefunded, say {@code balance} after the logon and then every second or two. Give a reject for

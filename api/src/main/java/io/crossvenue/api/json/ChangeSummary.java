@@ -102,6 +102,8 @@ public final class ChangeSummary {
                     + fork.copies().stream().map(DeskVersion::id).toList();
         } else if (change instanceof DeskChange.OpenShard open) {
             return "opened shard " + open.shard().shard() + (open.shard().reserved() ? " (reserved)" : "");
+        } else if (change instanceof DeskChange.DoubtHashes) {
+            return "noted that any contract may have traded on another shard before a restore";
         } else if (change instanceof DeskChange.Picked pick) {
             return "picked copy " + pick.copy() + " of the forked desk";
         }

@@ -35,6 +35,7 @@ public final class Desk {
     private List<Kill> kills = List.of();
     private Limits limits = Limits.DEFAULT;
     private List<AddedShard> addedShards = List.of();
+    private boolean hashesInDoubt;
 
     /** See {@link #keptCopies}. */
     private List<DeskChange.CopyPart> copyParts = List.of();
@@ -146,6 +147,7 @@ public final class Desk {
                         Stream.of(
                                         kills.stream().map(kill -> new DeskChange.SetKill(kill, true)),
                                         addedShards.stream().map(DeskChange.OpenShard::new),
+ Stream.of(new DeskChange.DoubtHashes()).filter(doubt -> hashesInDoubt),
                                         copyParts.stream())
                                 .flatMap(parts -> parts))
                 .toList());
@@ -238,6 +240,7 @@ public final class Desk {
         next.kills = kills;
         next.limits = limits;
         next.addedShards = addedShards;
+        next.hashesInDoubt = hashesInDoubt;
         next.copyParts = copyParts;
         return next;
     }
@@ -320,6 +323,11 @@ public final class Desk {
     /** In the order of their numbers. See {@link Shards}. */
     public List<AddedShard> addedShards() {
         return addedShards;
+    }
+
+    /** See {@link DeskChange.DoubtHashes}. */
+    public boolean hashesInDoubt() {
+        return hashesInDoubt;
     }
 
     public ContractEnds ends() {
@@ -477,6 +485,8 @@ public final class Desk {
                 addedShards = Stream.concat(addedShards.stream(), Stream.of(open.shard()))
                         .toList();
             }
+        } else if (change instanceof DeskChange.DoubtHashes) {
+            hashesInDoubt = true;
         } else if (change instanceof DeskChange.Together all) {
             all.changes().forEach(part -> apply(part, atMicros));
         } else {

@@ -221,6 +221,9 @@ public sealed interface DeskChange {
     /** Lets contracts be listed on the next shard, which asks for this once it is ready. A repeat changes nothing. */
     record OpenShard(AddedShard shard) implements DeskChange {}
 
+    /** After a restore of very old folders, even a contract that names no shard may have traded on another. It is for good. */
+    record DoubtHashes() implements DeskChange {}
+
     /** Several changes that take effect together. */
     record Together(List<DeskChange> changes) implements DeskChange {}
 

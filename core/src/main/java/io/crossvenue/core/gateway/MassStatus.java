@@ -59,6 +59,9 @@ public final class MassStatus {
         /** The list goes on once {@code next} has been run. A child may come more than once. */
         void page(List<ListedChild> children, Runnable next);
 
+        /** Comes before each {@link #page}, with its {@link StatusPage#ofOtherShards}. */
+        default void ofOtherShards(List<String> childIds) {}
+
         /** The venue gives no lists on this connection. The list is read if it does on a later one. */
         void unavailable(long venueMicros);
 
@@ -127,6 +130,7 @@ public final class MassStatus {
         poller.resting.listGoesOn(reading.urgent());
         children.read(page);
         long turn = turns;
+        reading.ofOtherShards(page.ofOtherShards());
         reading.page(page.children(), () -> {
             if (turn != turns || poller.session() == null) {
                 return;

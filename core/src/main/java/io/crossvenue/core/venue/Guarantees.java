@@ -49,7 +49,8 @@ public record Guarantees(
         EXPIRES_IMMEDIATE,
         LISTS_TOTALS,
         LISTS_FILLS,
-        LISTS_BY_CREATION
+        LISTS_BY_CREATION,
+        LISTS_ALL_SHARDS
     }
 
     /** For a venue that takes no expiry and has no {@link Ability}. */
@@ -107,6 +108,15 @@ public record Guarantees(
 
     public boolean listsByCreation() {
         return claims.contains(Ability.LISTS_BY_CREATION);
+    }
+
+    /** For a venue whose lists cover the whole account. Each page then gives the ids of other shards' children too. */
+    public Guarantees withListsOfAllShards(boolean all) {
+        return with(Ability.LISTS_ALL_SHARDS, all);
+    }
+
+    public boolean listsAllShards() {
+        return listsOrders && claims.contains(Ability.LISTS_ALL_SHARDS);
     }
 
     private Guarantees with(Ability ability, boolean claimed) {

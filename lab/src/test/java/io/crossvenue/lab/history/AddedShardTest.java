@@ -35,6 +35,10 @@ import io.crossvenue.virtual.Storage;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import io.crossvenue.venue.config.SettingsChange;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.crossvenue.venue.config.VenueEvent;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -42,7 +46,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Shards that are added to real routers. The venue lists C0 to C99. */
 class AddedShardTest {
@@ -216,7 +219,7 @@ class AddedShardTest {
 
     /** Only the forgotten shard has traded since the backup, so no other can tell that anything was lost. */
     @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3})
+    @ValueSource(ints = {1, 3, 8})
     void aRestoreThatForgetsAShardFindsItAtTheVenue(int added) {
         start(1, 3);
         List<Storage.Image> backups = backUp();
@@ -259,7 +262,6 @@ class AddedShardTest {
     }
 
     @Test
-    @ExpectedToFail("It looks like a first start. See journal/bugs/shard-forgotten-by-a-first-start.md")
     void andSoItDoesIfShard0NeverTraded() {
         start(1, 3);
 
@@ -268,14 +270,115 @@ class AddedShardTest {
         assertNoRepeatOnShard0();
     }
 
-    private void restoreInitsFoldersAfterATradeOnAnAddedShard() {
-        routers.addShard(false);
-        list(1);
+    /** As when a contract that init listed has retired, and its name has been used again. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aContractThatTheRestoredFoldersPlaceByItsHashLetsNoRepeatTrade(int shards) {
+        start(shards, 3);
+        if (shards == 1) {
+            routers.addShard(false);
+        }
+        list(1 - OrderIds.shardOfContract(NEW.contract(), shards));
         trade(NEW);
         routers.runFor(90_000);
+        DeskChange first = new DeskChange.Together(List.of(
+                new DeskChange.PutContracts(List.of(new Contract(NEW.contract(), "", List.of()))),
+                new DeskChange.PutTraders(List.of(ANN))));
+        routers.nodes.forEach(node -> node.file.firstDesk = first);
 
+        restoreInitsFolders();
+        awaitOpen();
+        unkill();
+
+        assertThat(routers.refusal(routers.send(front -> front.submit(NEW, Routers.buy(7)))))
+                .isEqualTo(Refusal.Kind.FORGOTTEN);
+        assertThat(routers.refusal(routers.send(front -> front.order(ANN, new OrderRef.ByKey(NEW)))))
+                .isEqualTo(Refusal.Kind.FORGOTTEN);
+        assertThat(routers.childrenAtVenue()).isOne();
+        assertThat(trade(new OrderKey("ann", NEW.contract(), "another")).status())
+                .isEqualTo(Status.FILLED);
+    }
+
+    @Test
+    void noReadCallsAForgottenOrderUnknownWhileItsShardIsSought() {
+        start(1, 3);
+        List<OrderRef> refs = List.of(new OrderRef.ById(tradeOnAnAddedShard().id()), new OrderRef.ByKey(NEW));
+
+        restoreInitsFolders();
+
+        List<CompletableFuture<?>> reads = new ArrayList<>();
+        for (int tick = 0; tick < 1_000; tick++) {
+            Routers.Node node = routers.nodes.get(tick % 3);
+            refs.forEach(ref -> reads.add(node.send(front -> front.order(ANN, ref))));
+            routers.runFor(10);
+        }
+        assertThat(reads.stream().map(routers::refusal))
+                .contains(Refusal.Kind.FORGOTTEN)
+                .doesNotContain(Refusal.Kind.NOT_FOUND);
+    }
+
+    @Test
+    void aVenueWithOneSessionToSpareIsAskedAboutEachShardInTurn() {
+        start(1, 3);
+        IntStream.range(0, 3).forEach(each -> routers.addShard(false));
+        tradeOnAnAddedShard();
+        routers.nodes.forEach(node -> node.machine.powerOff());
+        allowSessions(2);
+
+        restoreInitsFolders();
+
+        routers.await(() -> routers.count(RouterEvent.FORGOTTEN_SHARD_FOUND) > 0);
+        allowSessions(5);
+        awaitOpen();
+        assertNoRepeatOnShard0();
+    }
+
+    @Test
+    void atKalshiShard0sOwnListFindsAForgottenShard() {
+        routers = Routers.onKalshi(1);
+        DeskChange first = new DeskChange.PutTraders(List.of(ANN));
+        routers.nodes.forEach(node -> node.file.firstDesk = first);
+        restoreInitsFolders();
+        awaitOpen();
+        routers.addShard(false);
+        routers.ask(front -> front.change(
+                "ops", new DeskChange.PutContracts(List.of(new Contract("C0", "", List.of()).onShard(1)))));
+        routers.runFor(2_000);
+        routers.rest("rests");
+        routers.runFor(90_000);
+
+        restoreInitsFolders();
+
+        awaitOpen();
+        routers.await(() -> routers.liveAtVenue() == 0);
+        assertThat(routers.refusal(routers.send(front -> front.submit(Routers.key("rests"), RESTING))))
+                .isEqualTo(Refusal.Kind.FORGOTTEN);
+    }
+
+    private void allowSessions(int sessions) {
+        routers.play(new VenueEvent.SetSettings(new ObjectMapper().convertValue(Map.of("sessions", sessions), SettingsChange.class), null));
+    }
+
+    private void restoreInitsFoldersAfterATradeOnAnAddedShard() {
+        tradeOnAnAddedShard();
+        restoreInitsFolders();
+        awaitOpen();
+    }
+
+    private Order tradeOnAnAddedShard() {
+        routers.addShard(false);
+        list(routers.shards().count() - 1);
+        Order order = trade(NEW);
+        routers.runFor(90_000);
+        return order;
+    }
+
+    private void restoreInitsFolders() {
         routers.nodes.forEach(node -> node.machine.powerOff());
         routers.nodes.forEach(Routers.Node::startAsCreated);
+    }
+
+    private void awaitOpen() {
         routers.awaitReady();
         routers.await(() -> !routers.ask(front -> CompletableFuture.completedFuture(front.reopening())));
     }
@@ -285,11 +388,11 @@ class AddedShardTest {
         start(2, 3);
         Placement placement = routers.nodes.get(0).router.placement();
 
-        assertThat(PlacementPlanner.addShards(placement, 5, false, router -> true)
+        assertThat(PlacementPlanner.addShards(placement, 10, false, router -> true)
                         .shards())
-                .hasSize(5);
-        assertThatThrownBy(() -> PlacementPlanner.addShards(placement, 6, false, router -> true))
-                .hasMessageContaining("at most 5 shards");
+                .hasSize(10);
+        assertThatThrownBy(() -> PlacementPlanner.addShards(placement, 11, false, router -> true))
+                .hasMessageContaining("at most 10 shards");
     }
 
     @Test

@@ -106,7 +106,7 @@ record ContractRouting(ShardClients clients, DeskView view, DeskCalls deskCalls,
         return false;
     }
 
-    /** A contract that names no shard was never anywhere else. Of any other, a shard's silence proves nothing. */
+    /** A contract that names no shard was never anywhere else, unless the desk doubts that. Of any other, a shard's silence proves nothing. */
     private boolean mustAsk(int other, String name, int shard) {
         Desk desk = view.desk();
         Desk clearAt = clients.placed().get(other).links.clearAt();
@@ -114,7 +114,7 @@ record ContractRouting(ShardClients clients, DeskView view, DeskCalls deskCalls,
             return false;
         }
         Contract contract = desk.contract(name);
-        return (contract == null || contract.shard() != null)
+        return (contract == null || contract.shard() != null || desk.hashesInDoubt())
                 && new Shards(view.shards().founding(), clearAt).find(name) != shard;
     }
 }

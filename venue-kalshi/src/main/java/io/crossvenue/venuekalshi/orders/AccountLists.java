@@ -10,6 +10,9 @@ import io.crossvenue.venuekalshi.wire.KalshiJson;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.List;
+import java.util.ArrayList;
+import java.util.Optional;
 
 /**
  * Answers the router's requests for lists. A list of children is Kalshi's resting orders, and then its orders since a time. The
@@ -137,6 +140,7 @@ final class AccountLists {
         private final String requestId;
         private final long asOfMicros;
         private final Map<String, KalshiOrder> listed = new LinkedHashMap<>();
+        private final List<String> ofOtherShards = new ArrayList<>();
 
         Page(String requestId, long asOfMicros) {
             this.requestId = requestId;
@@ -148,6 +152,8 @@ final class AccountLists {
             if (order != null) {
                 news.learn(order);
                 listed.put(order.orderId(), order);
+            } else {
+                Optional.ofNullable(KnownChildren.childIdIn(json)).ifPresent(ofOtherShards::add);
             }
         }
 
@@ -161,7 +167,7 @@ final class AccountLists {
                     reads.nowMicros(),
                     asOfMicros,
                     listed.values().stream().map(news::listed).toList(),
-                    nextCursor));
+                    nextCursor, List.copyOf(ofOtherShards)));
         }
     }
 }

@@ -35,7 +35,8 @@ public final class KalshiOrderSession implements OrderSession {
             .withExpiry(1_000_000)
             .withListedTotals(true)
             .withListedFills(true)
-            .withListsByCreation(true);
+            .withListsByCreation(true)
+            .withListsOfAllShards(true);
 
     /** An order costs 10 tokens and a cancel 2. Reads have their own budget, and a query usually takes two. */
     private static final MessageCosts COSTS = new MessageCosts(0.2, 0, 2);

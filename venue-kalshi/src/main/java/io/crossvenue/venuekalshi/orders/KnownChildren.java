@@ -83,6 +83,13 @@ final class KnownChildren {
         return orderOrFill.path("client_order_id").asText("").startsWith(prefix);
     }
 
+    /** The child's id in another session's order, or null if the order has none. The router tells whose it is. */
+    static @Nullable String childIdIn(JsonNode order) {
+        String clientId = order.path("client_order_id").asText("");
+        int colon = clientId.lastIndexOf(':');
+        return colon < 0 ? null : clientId.substring(colon + 1);
+    }
+
     Known of(String childId) {
         Known child = ended.get(childId);
         if (child == null) {
