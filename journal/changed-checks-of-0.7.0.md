@@ -127,4 +127,5 @@ Another, who wrote none of them, read those that `d30918f5` changed to let a rep
 | `RecoveryTest`: no witness and no vote | A little weaker, and mended. The full disk that holds the recovery up would also stop a replica that had joined from committing. The test now demands that it is still recovering. |
 | `ShardArchiveTest` checks the gap | Rightly replaced. `whenSynced` is gone, and the test still demands every order in the store. That only synced orders count for a majority has its own test there. |
 
-The limit on added shards [fell from eight to three](shards.md#a-restore-that-forgets), and the two cases of `AddedShardTest` that stand at the limit moved with it. Nobody else has checked that.
+The limit on added shards [fell from eight to three](shards.md#a-restore-that-forgets), and the two cases of `AddedShardTest` that stand at the limit moved with it. Another has checked that: both still stood at the limit, so they were as strict. The limit is eight again, and so are they.
+`RandomHistory` now adds `DoubtHashes` to the revisions that open a shard, and draws as before. Nobody else has checked that.

@@ -51,9 +51,13 @@ A forked desk has one version whichever copy a shard follows, so no word counts 
 | After any start with no witness, refuse undated orders on new contracts | Every power cut would refuse plain HTTP clients for a week, and the forgotten children would stay live. |
 | Log on as each of 64 possible shards | Too many logons for a real venue, at every power cut. |
 | Log on as the next three, and go on while they have children | The first version. It missed a shard behind three idle ones. |
-| **Allow three added shards, and log on as each** | A shard that is found is added again, and the existing check names and cancels its children. Each start with no witness costs up to three logons and lists at each venue. Eight were tried first. On seed 32 of `CampaignTest` at `818cffe60`, the desk then stayed closed for 36 s while it waited for a slow Kalshi venue, and orders ended late. So the limit is three until the search costs less for each shard. |
+| Log on as each possible shard, one after another | Eight kept the desk closed for 36 s at a slow Kalshi venue, on seed 32 of `CampaignTest` at `818cffe60`, and orders ended late. The limit fell to three for a time. A first start was spared the search, which was [a bug](bugs/shard-forgotten-by-a-first-start.md). |
+| Search behind the trading of a first start | Not built. The log would have to record that the search is due, and every read and repeat would need a rule for that time. |
+| Stop at the venue's `sessions` | A restore may bring back an older file too. |
+| **Allow eight added shards, and ask about all at once** | At Kalshi each probe had read the whole account for `retentionDays`, and thrown away what shard 0's own list had just read. That list now names the other shards' children, so the search costs no message. At a venue with sessions it costs the time of one logon and one list. A shard that is found is added again, and the existing check names and cancels its children. |
 
-What this leaves: a first start searches only once shard 0 has found a loss, which is [an open bug](bugs/shard-forgotten-by-a-first-start.md). And a logon that a venue refuses, or ignores for 4 s, while it takes shard 0's, ends the search there. A venue that gives out sessions one by one answers just so for a shard that never was.
+Probes can take each other's sessions. So those that were refused are repeated for as long as any other got in, and a venue with one session to spare is asked eight times.
+What this leaves: if a venue refuses all the remaining logons, or ignores them for 4 s, while it takes shard 0's, the search ends there. A venue that gives out sessions one by one answers just so for shards that never were.
 
 ## Measured
 

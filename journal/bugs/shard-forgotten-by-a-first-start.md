@@ -1,10 +1,12 @@
-# A restore of `init`'s folders can miss an added shard
+# A restore of `init`'s folders could miss an added shard
 
-**Open.** `AddedShardTest.andSoItDoesIfShard0NeverTraded` is marked as expected to fail.
+**How it showed.** All routers started again on the folders that `init` made, after an added shard had traded. If shard 0 had no child at a venue, the added shard stayed forgotten there. Its children stayed live, and a repeat traded again once the contract was listed on another shard.
 
-**How it shows.** All routers start again on the folders that `init` made, after an added shard has traded. That looks like a first start, so shard 0 [searches for forgotten shards](../shards.md#a-restore-that-forgets) at a venue only if it has by then found a loss of its own.
-If it had no child there within `retentionDays`, the shard stays forgotten. Its children stay live, and a repeat trades again once the contract is listed on another shard. Adding the shards again first prevents both.
+**Cause.** That looks like a first start, and a first start was spared the [search for forgotten shards](../shards.md#a-restore-that-forgets) because it was slow. With it, `KalshiOldChildrenTest`'s first order was refused.
 
-**Tried.** Searching at every first start passes the test. But with eight shards to look for, it added eight logons and lists at each venue to every new cluster's start. At a Kalshi venue with 12 queries a second, `KalshiOldChildrenTest`'s first order was then refused.
+A second hole lay behind it. A front asked no other shard about a contract that is placed by its hash, since that "was never anywhere else". But a retired contract's name can be used again on another shard, and folders that are old enough bring back the first contract of that name. An edit of the cluster's file cannot do this, because `init` stores the first desk in the folders.
 
-**A possible fix.** A new cluster's first contracts are placed by their hash and need no search. It could wait for the first contract that names a shard, and hold only such contracts. The log would have to record that it is still due.
+**Fix.** Every start with no witness searches before anything trades, and the search is now quick. Until it ends, a request for an unknown order gets 503, as during the rest of the wait.
+If any shard finds a loss, and the restored log is new or older than `retentionDays`, the desk records `DoubtHashes` before another shard reopens. From then on a front treats every contract as one that names its shard.
+
+**Tests.** In `AddedShardTest`: `andSoItDoesIfShard0NeverTraded`, `aContractThatTheRestoredFoldersPlaceByItsHashLetsNoRepeatTrade`, `noReadCallsAForgottenOrderUnknownWhileItsShardIsSought`, `aVenueWithOneSessionToSpareIsAskedAboutEachShardInTurn` and `atKalshiShard0sOwnListFindsAForgottenShard`.
