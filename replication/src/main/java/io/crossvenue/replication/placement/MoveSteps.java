@@ -60,7 +60,12 @@ record MoveSteps(Placement placement, Reports reports) {
     String waitingFor(int shard) {
         ShardPlacement now = placement.shard(shard);
         if (now.isFounding()) {
-            return "routers " + now.joining() + " to start it, for which they must all be running";
+            List<Integer> silent = now.joining().stream()
+                    .filter(router -> reports.of(shard, router) == null)
+                    .toList();
+            return silent.isEmpty()
+                    ? "its replicas to be ready. If that lasts, see 'crossvenue admin status', which may ask for a vouch"
+                    : "word from routers " + silent + ", which must be running";
         } else if (now.routers().equals(now.goal())) {
             return now.joining().isEmpty() ? "" : "routers " + now.joining() + " to copy the log and join";
         }

@@ -116,6 +116,18 @@ class PlacementTest {
     }
 
     @Test
+    void aNewShardBlamesOnlyTheRoutersThatAreSilent() {
+        Placement grown = PlacementPlanner.addShards(first(3, 1), 2, false, router -> true);
+        MoveReport unready = new MoveReport(1, grown.shard(1).epoch(), Stage.NOT_READY, 0);
+
+        assertThat(steps(grown, Map.of(0, unready, 1, unready)).waitingFor(1))
+                .isEqualTo("word from routers [2], which must be running");
+        assertThat(steps(grown, Map.of(0, unready, 1, unready, 2, unready)).waitingFor(1))
+                .contains("admin status", "vouch")
+                .doesNotContain("running");
+    }
+
+    @Test
     void addingRoutersWaitsForNoneThatIsDown() {
         for (int dead = 0; dead < 3; dead++) {
             for (int shards = 1; shards < 9; shards++) {
