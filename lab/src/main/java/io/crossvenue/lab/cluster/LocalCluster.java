@@ -241,6 +241,10 @@ public final class LocalCluster implements AutoCloseable {
         return configs().routers().peerOfAdded(router);
     }
 
+    Operator operator() {
+        return new Operator(calls, IntStream.range(0, routers.size()).mapToObj(this::url).toList(), operatorKey());
+    }
+
     String operatorKey() {
         return configs().created().operatorKey();
     }

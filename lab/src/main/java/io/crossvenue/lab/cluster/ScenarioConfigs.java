@@ -101,6 +101,8 @@ record ScenarioConfigs(
     }
 
     void writeLoadConfig(ClusterFolder folder) throws IOException {
+        Path operatorKey = folder.config("operator.key");
+        Folders.writePrivately(operatorKey, created.operatorKey() + "\n");
         YamlFile.write(
                 folder.loadConfig(),
                 new LoadConfig(
@@ -115,7 +117,7 @@ record ScenarioConfigs(
                                 .collect(Collectors.toMap(
                                         VenueConfig::name, venue -> URI.create("http://" + venue.control()))),
                         folder.root().resolve(Audit.CLIENT_RECORD).toString(),
-                        routers.usesTls() ? routers.credentials().authority().toString() : null));
+                        routers.usesTls() ? routers.credentials().authority().toString() : null, operatorKey.toString()));
     }
 
     static Path venueFile(ClusterFolder folder, String name) {

@@ -5,21 +5,24 @@ import io.crossvenue.lab.scenario.ScenarioEvent;
 import io.crossvenue.lab.scenario.Timetable;
 import io.crossvenue.venue.config.VenueEvent;
 import java.net.URI;
+import org.jspecify.annotations.Nullable;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/** Plays events on real venues, through their control APIs. It cannot reach routers, and only says what was due. */
+/** Plays events on real venues, through their control APIs. It adds shards if it has an operator, and of the routers' other events only says what was due. */
 public class VenueStage implements Timetable.Stage {
     private final JsonCalls calls;
     private final Map<String, URI> controls;
+    private final @Nullable Operator operator;
     private final Consumer<String> say;
     private final Map<String, CompletableFuture<?>> lastCalls = new HashMap<>();
     private final CompletableFuture<Void> over = new CompletableFuture<>();
 
-    public VenueStage(JsonCalls calls, Map<String, URI> controls, Consumer<String> say) {
+    public VenueStage(JsonCalls calls, Map<String, URI> controls, @Nullable Operator operator, Consumer<String> say) {
+        this.operator = operator;
         this.calls = calls;
         this.controls = controls;
         this.say = say;
@@ -61,9 +64,18 @@ public class VenueStage implements Timetable.Stage {
         say.accept("not played from here: " + JsonCalls.JSON.valueToTree(change));
     }
 
+    /** A listing is refused until its shard is open. */
     @Override
     public void addShard(NewShard added) {
-        say.accept("not played from here: adding shard " + added.shard());
+        Operator by = operator;
+        if (by == null) {
+            say.accept("not played from here: adding shard " + added.shard());
+            return;
+        }
+        say.accept("adding shard " + added.shard() + ", with " + added.contracts() + " contracts");
+        inTurn("the placement", () -> by.insist("POST", "placement", Map.of("shards", Map.of("total", added.shard() + 1))));
+        added.names()
+                .forEach(name -> inTurn("the placement", () -> by.insist("PATCH", "contracts/" + name, Map.of("shard", added.shard()))));
     }
 
     @Override

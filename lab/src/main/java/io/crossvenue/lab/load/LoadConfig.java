@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param tradersFile CSV with the columns {@code name} and {@code key}, for T0 onward
  * @param venues each venue's control URL, by which its fair prices are started and its events played
  * @param authority the certificate to trust, if the routers use TLS
+ * @param operatorKeyFile holds the key with which the scenario's shards are added
  */
 public record LoadConfig(
         String scenario,
@@ -20,7 +21,7 @@ public record LoadConfig(
         String tradersFile,
         Map<String, URI> venues,
         String record,
-        @Nullable String authority) {
+        @Nullable String authority, @Nullable String operatorKeyFile) {
     public LoadConfig {
         required("scenario", scenario);
         required("routers", routers == null || routers.isEmpty() ? null : routers);
