@@ -173,6 +173,7 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [A plan works each thing out once](one-look.md)
 - [The router's own time, and ten desks](router-time.md)
 - [Scale-out and long histories](scale-out.md)
+- [On separate machines](separate-machines.md)
 - [Work that grew with the standing book](standing-book.md)
 - [Bounding the work of a standing crowd](standing-crowds.md)
 - [A crowd takes only sure size](sure-size-in-crowds.md)

@@ -3,8 +3,8 @@ package io.crossvenue.labcli;
 import io.crossvenue.config.YamlFile;
 import io.crossvenue.lab.client.TradingFloor;
 import io.crossvenue.lab.cluster.JsonCalls;
-import io.crossvenue.lab.cluster.VenueStage;
 import io.crossvenue.lab.cluster.Operator;
+import io.crossvenue.lab.cluster.VenueStage;
 import io.crossvenue.lab.load.Load;
 import io.crossvenue.lab.load.LoadConfig;
 import io.crossvenue.lab.load.TraderKeys;
@@ -88,7 +88,8 @@ final class LoadCommand implements Callable<Integer> {
             long startMicros = start();
             CompletableFuture<Void> played = CompletableFuture.completedFuture(null);
             if (!led && part == 0) {
-                VenueStage stage = new VenueStage(new JsonCalls(), config.venues(), Operator.of(config, file), out::println);
+                VenueStage stage =
+                        new VenueStage(new JsonCalls(), config.venues(), Operator.of(config, file), out::println);
                 stage.startPrices(startMicros);
                 Loop loop = host.newLoop("timetable");
                 loop.execute(new Timetable(scenario, loop, startMicros, stage)::start);

@@ -147,7 +147,7 @@ public final class Desk {
                         Stream.of(
                                         kills.stream().map(kill -> new DeskChange.SetKill(kill, true)),
                                         addedShards.stream().map(DeskChange.OpenShard::new),
- Stream.of(new DeskChange.DoubtHashes()).filter(doubt -> hashesInDoubt),
+                                        Stream.of(new DeskChange.DoubtHashes()).filter(doubt -> hashesInDoubt),
                                         copyParts.stream())
                                 .flatMap(parts -> parts))
                 .toList());

@@ -93,7 +93,8 @@ final class RandomHistory {
                 DeskChange key = new DeskChange.AddKey(trader, "key-" + atMicros);
                 AddedShard shard = new AddedShard(2 + desk.addedShards().size(), false);
                 yield desk.revision() % 4 == 0
-                        ? new DeskChange.Together(List.of(key, new DeskChange.OpenShard(shard), new DeskChange.DoubtHashes()))
+                        ? new DeskChange.Together(
+                                List.of(key, new DeskChange.OpenShard(shard), new DeskChange.DoubtHashes()))
                         : key;
             }
             case 6 -> new DeskChange.RevokeKey(trader, "");

@@ -54,8 +54,8 @@ class RandomRestoresTest {
         Set<Class<?>> kinds = new HashSet<>(CARRIERS);
         seeds().forEach(seed -> history(seed, 2, REVISIONS).forEach(each -> {
             kinds.add(each.change().getClass());
-            List.of(DeskChange.OpenShard.class, DeskChange.DoubtHashes.class).forEach(kind ->
-            DeskChanges.each(each.change(), kind).forEach(part -> kinds.add(part.getClass())));
+            List.of(DeskChange.OpenShard.class, DeskChange.DoubtHashes.class)
+                    .forEach(kind -> DeskChanges.each(each.change(), kind).forEach(part -> kinds.add(part.getClass())));
         }));
 
         assertThat(kinds).containsExactlyInAnyOrder(DeskChange.class.getPermittedSubclasses());

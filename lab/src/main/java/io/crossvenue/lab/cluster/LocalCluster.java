@@ -242,7 +242,8 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     Operator operator() {
-        return new Operator(calls, IntStream.range(0, routers.size()).mapToObj(this::url).toList(), operatorKey());
+        return new Operator(
+                calls, IntStream.range(0, routers.size()).mapToObj(this::url).toList(), operatorKey());
     }
 
     String operatorKey() {

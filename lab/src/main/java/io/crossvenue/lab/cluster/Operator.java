@@ -24,8 +24,11 @@ public record Operator(JsonCalls calls, List<String> urls, String key) {
         }
         return new Operator(
                 config.authority() == null ? new JsonCalls() : new JsonCalls(file.resolveSibling(config.authority())),
-                config.routers().stream().map(router -> router.http().toString()).toList(),
-                new String(Text.bytesOf(file.resolveSibling(config.operatorKeyFile())), StandardCharsets.UTF_8).strip());
+                config.routers().stream()
+                        .map(router -> router.http().toString())
+                        .toList(),
+                new String(Text.bytesOf(file.resolveSibling(config.operatorKeyFile())), StandardCharsets.UTF_8)
+                        .strip());
     }
 
     /** Asks the routers in turn, until one has an answer. */

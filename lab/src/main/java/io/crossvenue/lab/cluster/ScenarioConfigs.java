@@ -117,7 +117,8 @@ record ScenarioConfigs(
                                 .collect(Collectors.toMap(
                                         VenueConfig::name, venue -> URI.create("http://" + venue.control()))),
                         folder.root().resolve(Audit.CLIENT_RECORD).toString(),
-                        routers.usesTls() ? routers.credentials().authority().toString() : null, operatorKey.toString()));
+                        routers.usesTls() ? routers.credentials().authority().toString() : null,
+                        operatorKey.toString()));
     }
 
     static Path venueFile(ClusterFolder folder, String name) {

@@ -5,12 +5,12 @@ import io.crossvenue.lab.scenario.ScenarioEvent;
 import io.crossvenue.lab.scenario.Timetable;
 import io.crossvenue.venue.config.VenueEvent;
 import java.net.URI;
-import org.jspecify.annotations.Nullable;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Plays events on real venues, through their control APIs. It adds shards if it has an operator, and of the routers' other events only says what was due. */
 public class VenueStage implements Timetable.Stage {
@@ -73,9 +73,13 @@ public class VenueStage implements Timetable.Stage {
             return;
         }
         say.accept("adding shard " + added.shard() + ", with " + added.contracts() + " contracts");
-        inTurn("the placement", () -> by.insist("POST", "placement", Map.of("shards", Map.of("total", added.shard() + 1))));
+        inTurn(
+                "the placement",
+                () -> by.insist("POST", "placement", Map.of("shards", Map.of("total", added.shard() + 1))));
         added.names()
-                .forEach(name -> inTurn("the placement", () -> by.insist("PATCH", "contracts/" + name, Map.of("shard", added.shard()))));
+                .forEach(name -> inTurn(
+                        "the placement",
+                        () -> by.insist("PATCH", "contracts/" + name, Map.of("shard", added.shard()))));
     }
 
     @Override

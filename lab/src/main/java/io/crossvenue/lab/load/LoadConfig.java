@@ -21,7 +21,8 @@ public record LoadConfig(
         String tradersFile,
         Map<String, URI> venues,
         String record,
-        @Nullable String authority, @Nullable String operatorKeyFile) {
+        @Nullable String authority,
+        @Nullable String operatorKeyFile) {
     public LoadConfig {
         required("scenario", scenario);
         required("routers", routers == null || routers.isEmpty() ? null : routers);

@@ -5,6 +5,7 @@ import static io.crossvenue.lab.history.Routers.RESTING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.cancel.Lease;
 import io.crossvenue.core.cancel.OrderSelection;
@@ -30,15 +31,14 @@ import io.crossvenue.router.call.Timing;
 import io.crossvenue.router.front.Cursor;
 import io.crossvenue.router.front.Front;
 import io.crossvenue.router.node.Router;
+import io.crossvenue.venue.config.SettingsChange;
+import io.crossvenue.venue.config.VenueEvent;
 import io.crossvenue.venue.config.VenueSettings;
 import io.crossvenue.virtual.Storage;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import io.crossvenue.venue.config.SettingsChange;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import io.crossvenue.venue.config.VenueEvent;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -356,7 +356,8 @@ class AddedShardTest {
     }
 
     private void allowSessions(int sessions) {
-        routers.play(new VenueEvent.SetSettings(new ObjectMapper().convertValue(Map.of("sessions", sessions), SettingsChange.class), null));
+        routers.play(new VenueEvent.SetSettings(
+                new ObjectMapper().convertValue(Map.of("sessions", sessions), SettingsChange.class), null));
     }
 
     private void restoreInitsFoldersAfterATradeOnAnAddedShard() {

@@ -7,11 +7,11 @@ import io.crossvenue.core.venue.StatusPage;
 import io.crossvenue.venuekalshi.link.RestAnswer;
 import io.crossvenue.venuekalshi.link.RestPool;
 import io.crossvenue.venuekalshi.wire.KalshiJson;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.List;
-import java.util.ArrayList;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -167,7 +167,8 @@ final class AccountLists {
                     reads.nowMicros(),
                     asOfMicros,
                     listed.values().stream().map(news::listed).toList(),
-                    nextCursor, List.copyOf(ofOtherShards)));
+                    nextCursor,
+                    List.copyOf(ofOtherShards)));
         }
     }
 }

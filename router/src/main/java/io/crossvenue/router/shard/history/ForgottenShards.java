@@ -4,13 +4,13 @@ import io.crossvenue.core.Time;
 import io.crossvenue.core.history.HistoryState;
 import io.crossvenue.core.lead.ShardHealth;
 import io.crossvenue.core.ledger.Ledger;
+import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.replication.Membership;
 import io.crossvenue.router.RouterEvent;
 import io.crossvenue.router.RouterSettings;
 import io.crossvenue.router.shard.leader.LeaderTerm;
 import io.crossvenue.router.shard.leader.RouterContext;
 import io.crossvenue.router.venues.SessionProbe.Finding;
-import io.crossvenue.core.order.OrderIds;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -90,7 +90,8 @@ final class ForgottenShards {
         if (shard < context.shardsPlaced()) {
             awaitCheck(shard, () -> search(shard + 1, unasked, done));
         } else if (shard <= highestSeen) {
-            LOG.error("{} has children of shard {}, which the cluster has forgotten. Adding it again", name, highestSeen);
+            LOG.error(
+                    "{} has children of shard {}, which the cluster has forgotten. Adding it again", name, highestSeen);
             context.host().count(RouterEvent.FORGOTTEN_SHARD_FOUND);
             add(highestSeen + 1, 0, () -> search(shard, unasked, done));
         } else {

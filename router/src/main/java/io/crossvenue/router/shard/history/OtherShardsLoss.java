@@ -23,7 +23,9 @@ final class OtherShardsLoss {
                 && !desk.hashesInDoubt()
                 && !desk.forked()) {
             context.reviser()
-                    .accept(Revision.UPKEEP, DeskChange.IfStillAt.guarding(desk.version(), new DeskChange.DoubtHashes()));
+                    .accept(
+                            Revision.UPKEEP,
+                            DeskChange.IfStillAt.guarding(desk.version(), new DeskChange.DoubtHashes()));
             return false;
         }
         return other.lostHistory().isEmpty() || desk.kills().contains(Kill.DESK);
