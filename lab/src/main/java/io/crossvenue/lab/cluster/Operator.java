@@ -27,7 +27,9 @@ public record Operator(JsonCalls calls, List<String> urls, String key) {
                 config.routers().stream()
                         .map(router -> router.http().toString())
                         .toList(),
-                new String(Text.bytesOf(file.resolveSibling(config.operatorKeyFile())), StandardCharsets.UTF_8)
+                new String(
+                                Text.parse(file.resolveSibling(config.operatorKeyFile()), bytes -> bytes),
+                                StandardCharsets.UTF_8)
                         .strip());
     }
 
