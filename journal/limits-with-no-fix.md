@@ -30,7 +30,7 @@ Other limits have arguments of their own:
 
 ## Limits that follow from our design
 
-Another design could avoid these, so [the known issues](../docs/known-issues.md#limits-in-rare-cases) list them as limits. The arguments hold only while FIX sessions are kept on shard 0, claims are firm, and a refused ClOrdID may be used again at once.
+Another design could avoid these, so [the known issues](../docs/known-issues.md#bugs-and-limits) list them as limits. The arguments hold only while FIX sessions are kept on shard 0, claims are firm, and a refused ClOrdID may be used again at once.
 
 | Limit | Why this design has no fix | What limits the harm |
 |---|---|---|
