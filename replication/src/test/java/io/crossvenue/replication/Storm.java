@@ -79,7 +79,8 @@ final class Storm {
                 Delay.micros(5, 30),
                 Delay.micros(10, 200).withSpikes(0.01, spike),
                 Delay.micros(100, random.nextInt(300, 8000)).withSpikes(0.01, spike),
-                0.1));
+                0.1,
+                seed % 2 == 0 ? 0 : 0.2));
         world.onHalt(halt -> {
             boolean noRoomToStart = String.valueOf(halt.cause()).contains("lock: No space");
             if (!noRoomToStart) {

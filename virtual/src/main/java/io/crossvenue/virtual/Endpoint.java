@@ -104,6 +104,14 @@ final class Endpoint implements Connection {
     }
 
     @Override
+    public void poll() {
+        checkThread();
+        if (world.conditions.hasLongTasks()) {
+            read();
+        }
+    }
+
+    @Override
     public void pauseReading(boolean readingPaused) {
         checkThread();
         this.readingPaused = readingPaused;

@@ -1,5 +1,8 @@
 package io.crossvenue.virtual;
 
+import java.util.stream.IntStream;
+import java.util.ArrayList;
+import io.crossvenue.platform.Loop;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.platform.Address;
@@ -51,6 +54,32 @@ class NetworkTest {
     }
 
     private final Pair pair = new Pair(1);
+
+    @Test
+    void whatArrivesDuringALongTaskCanPassTheTasksBehindIt() {
+        World world = new World(1);
+        Loop busy = world.machine("server").start().newLoop("main");
+        VirtualHost client = world.machine("client").start();
+        RecordingEnd accepted = new RecordingEnd();
+        RecordingEnd dialled = new RecordingEnd();
+        client.network(null).listen(busy, ADDRESS, () -> accepted);
+        client.network(null).connect(client.newLoop("main"), ADDRESS, dialled);
+        world.runFor(A_WHILE);
+        Conditions calm = Conditions.CALM;
+        world.setConditions(new Conditions(calm.network(), calm.handoff(), calm.worker(), calm.sync(), 0, 0.5));
+
+        List<String> seen = new ArrayList<>();
+        busy.afterEachTask(accepted.connection::poll);
+        busy.execute(() -> {
+            IntStream.range(0, 20).forEach(i -> busy.execute(() -> {}));
+            busy.execute(() -> seen.add("last task, after " + accepted.heard()));
+            busy.executeFirst(() -> seen.add("first task"));
+        });
+        dialled.say("an answer");
+        world.runFor(A_WHILE);
+
+        assertThat(seen).containsExactly("first task", "last task, after an answer");
+    }
 
     @Test
     void bytesArriveSplitButInOrder() {

@@ -31,6 +31,7 @@ public final class SetupGenerator {
     };
 
     private static final int RAISED_PERCENT_MAX = 25;
+    private static final double LONG_TASK_SHARE = 0.2;
 
     private static final ObjectMapper JSON = new ObjectMapper();
 
@@ -190,7 +191,8 @@ public final class SetupGenerator {
                 rough(calm.handoff()),
                 rough(pick(calm.worker(), Delay.micros(10, 5_000))),
                 rough(pick(calm.sync(), Delay.micros(500, 8_000))),
-                pick(0.0, 0.05, 0.5));
+                pick(0.0, 0.05, 0.5),
+                new SplittableRandom(seed ^ "long tasks".hashCode()).nextInt(3) == 0 ? LONG_TASK_SHARE : 0);
     }
 
     private Delay rough(Delay delay) {
