@@ -26,7 +26,7 @@ So disks and links were a quarter of it. The rest was the leader's own turn, whi
 - `Loop.executeFirst` runs a task as soon as the present one ends. Sending a new entry, hearing of the log's sync, and sending the fronts their answers use it.
 - While an entry is uncommitted, the leader reads the sockets of the followers that owe an answer, between tasks and at most every 0.2 ms (`Connection.poll`). Without Linux's epoll it waits for the turn, as before.
 
-Neither makes a new order of events possible: an answer or a sync could always arrive between two tasks. So the simulator, where turns take no time, treats the first as an ordinary task and the second as nothing.
+We thought that neither made a new order of events possible, and at first the simulator ran neither. [That was not quite true](#reviewed).
 A leader still proposes once in a turn, so a busy one batches as much as it did.
 
 ## Measured
@@ -40,3 +40,18 @@ One unaudited `desk-peak` run switched it on and off every 5 s, on the same crow
 | Shards' threads, µs an order | 2,301 | 2,224 | 2,343 | 2,251 | 2,298 | 2,483 | 2,463 | 2,451 |
 
 **It about halves a full leader's commit, for no CPU that can be told from the noise.** The host grew quieter during the run, and a leader with short turns has less to gain.
+
+## Reviewed
+Somebody who had not written it read it for re-entrancy and ordering, and found no fault. A connection is not polled while it hands bytes over, a polled read cannot start another poll, and polled bytes join the same queue as the loop's own.
+
+But a commit can now pass tasks that were queued before its proposal, which the simulator had never tried. So in a third of a campaign's seeds, and half of `StormTest`'s, one task in five takes 0.1 to 1 ms while others wait.
+Those seeds run first tasks first, and poll. `StormTest` and 91 campaign seeds passed.
+
+Two real runs had TLS on every router's links, on a machine so crowded that each router got about one core.
+
+| Run | Faults | Audit |
+|---|---|---|
+| `failover`, 100 traders and 1,000 orders a second, seed 970003 | Two kills and a pause | Clean, over 60,293 orders and 16,848 children. It refused 50,133. |
+| `chaos` as it stands, seed 970002 | All | **Failed:** 2,430 orders were never seen to end, and 45 were seen late. No safety rule was broken, over 16,743 children. |
+
+In `chaos` the traders were seconds behind from the first five seconds, before any fault, and never got their 1,800 TLS sessions up. An order waited 3 s in the load itself (p50). So it shows little about the routers' liveness.

@@ -1,14 +1,14 @@
 package io.crossvenue.virtual;
 
-import java.util.stream.IntStream;
-import java.util.ArrayList;
-import io.crossvenue.platform.Loop;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.platform.Address;
+import io.crossvenue.platform.Loop;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class NetworkTest {
