@@ -3,6 +3,7 @@ package io.crossvenue.api.fix;
 import static io.crossvenue.api.fix.Bench.BUY_100;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossvenue.core.ledger.OrderEdit;
 import io.crossvenue.core.order.ExtraTerms;
 import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.virtual.World;
@@ -78,6 +79,22 @@ class OptionalFieldsTest {
         alice.send("G", "11=d|41=b|" + stop.replace("40=4|99=0.54", "40=2"));
         alice.send("G", "11=e|41=b|111=20|" + stop);
         assertThat(alice.heard(35, 11)).containsExactly("35=9 11=c", "35=9 11=d", "35=9 11=e");
+    }
+
+    @Test
+    void aTriggerIsReportedOnceAndInItsPlaceInEverySession() {
+        String stop = BUY_100.replace("40=2", "40=4|99=0.54");
+        alice.send("D", "11=a|" + stop);
+        alice.send("G", "11=b|41=a|" + stop.replace("38=100", "38=90"));
+        cluster.apply(new OrderEdit.Release(cluster.named("a").number(), 90_00, 5_500));
+        cluster.fill("a", "alder", 5_400, 40, 0);
+
+        List<String> heard = alice.heard(150, 39, 11, 17, 14, 58);
+        assertThat(heard).hasSize(4);
+        assertThat(heard.get(2))
+                .isEqualTo("150=D 39=0 11=b 17=%s:triggered 14=0 58=its stop triggered, with the market at 0.55"
+                        .formatted(cluster.named("a").id()));
+        assertThat(bench.logOn("alice", "other", "0").heard(150, 39, 11, 17, 14, 58)).isEqualTo(heard);
     }
 
     @Test

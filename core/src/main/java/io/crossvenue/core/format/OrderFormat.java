@@ -166,11 +166,11 @@ public final class OrderFormat {
 
     private static void released(ByteWriter out, Released released, long base) {
         out.size(released.size()).time(released.atMicros(), base);
-        out.time(released.triggeredAtMicros(), base).number(released.triggerPrice());
+        out.time(released.triggeredAtMicros(), base).number(released.triggerPrice()).number(released.triggerVersion());
     }
 
     private static Released released(ByteReader in, long base) {
-        return new Released(in.size(), in.time(base), in.time(base), in.intNumber());
+        return new Released(in.size(), in.time(base), in.time(base), in.intNumber(), in.number());
     }
 
     private static void trimmed(ByteWriter out, Trimmed trimmed) {

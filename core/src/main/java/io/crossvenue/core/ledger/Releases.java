@@ -34,13 +34,13 @@ final class Releases {
             Refusal.require(
                     terms.side().cost(release.marketPrice() - extra.stopPrice()) >= 0,
                     "the market has not reached the stop");
-            draft.released = new Released(size, draft.atMicros, draft.atMicros, release.marketPrice());
+            draft.released = new Released(size, draft.atMicros, draft.atMicros, release.marketPrice(), draft.version);
         } else if (size <= order.releasedSize()) {
             return false;
         } else {
             draft.released = before == null
-                    ? new Released(size, draft.atMicros, 0, 0)
-                    : new Released(size, draft.atMicros, before.triggeredAtMicros(), before.triggerPrice());
+                    ? new Released(size, draft.atMicros, 0, 0, 0)
+                    : new Released(size, draft.atMicros, before.triggeredAtMicros(), before.triggerPrice(), before.triggerVersion());
         }
         return true;
     }

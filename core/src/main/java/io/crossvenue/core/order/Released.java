@@ -8,5 +8,6 @@ import io.crossvenue.core.Hundredths;
  * @param atMicros when the size last grew
  * @param triggeredAtMicros when its stop triggered; 0 if it has no stop
  * @param triggerPrice the market's price that triggered it, as the leader saw it
+ * @param triggerVersion the order's version that recorded the trigger; 0 if it has no stop
  */
-public record Released(@Hundredths long size, long atMicros, long triggeredAtMicros, int triggerPrice) {}
+public record Released(@Hundredths long size, long atMicros, long triggeredAtMicros, int triggerPrice, long triggerVersion) {}

@@ -31,12 +31,13 @@ class ReleasesTest {
         submit(new ExtraTerms(0, 0, 1_000, 4_500));
 
         release(30_00, 4_600, 6 * SECOND);
+        long triggered = order().version();
         release(20_00, 4_700, 7 * SECOND);
-        assertThat(order().released()).isEqualTo(new Released(25_00, 6 * SECOND, 6 * SECOND, 4_600));
+        assertThat(order().released()).isEqualTo(new Released(25_00, 6 * SECOND, 6 * SECOND, 4_600, triggered));
 
         release(101_00, 4_800, 9 * SECOND);
         ledger.apply(new OrderEdit.Annotate(2, "any other change"), 9 * SECOND + 1);
-        assertThat(order().released()).isEqualTo(new Released(100_00, 9 * SECOND, 6 * SECOND, 4_600));
+        assertThat(order().released()).isEqualTo(new Released(100_00, 9 * SECOND, 6 * SECOND, 4_600, triggered));
     }
 
     @Test
@@ -47,7 +48,7 @@ class ReleasesTest {
         ledger.apply(new OrderEdit.StopOrder(2, Stop.TRADER, "T"), 20);
         release(60_00, 4_600, 2 * SECOND);
 
-        assertThat(order().released()).isEqualTo(new Released(10_00, 10, 0, 0));
+        assertThat(order().released()).isEqualTo(new Released(10_00, 10, 0, 0, 0));
     }
 
     @Test

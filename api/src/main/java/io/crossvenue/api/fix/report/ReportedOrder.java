@@ -1,10 +1,12 @@
 package io.crossvenue.api.fix.report;
 
+import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Fill;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderStep;
+import io.crossvenue.core.order.Released;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.Terms;
 import java.util.ArrayDeque;
@@ -43,6 +45,7 @@ public final class ReportedOrder {
     private int requested;
 
     private int replaced;
+    private boolean triggered;
     private boolean paused;
     private boolean cancelling;
     private boolean ended;
@@ -157,13 +160,17 @@ public final class ReportedOrder {
         while (true) {
             long stepAt = steps.isEmpty() ? Long.MAX_VALUE : steps.getFirst().version();
             long endAt = order.isFinal() && !ended ? order.ended().version() : Long.MAX_VALUE;
-            long version = Math.min(Math.min(stepAt, endAt), Math.min(nextFillAt(), nextCorrectionAt(allCorrections)));
+            long tradeAt = Math.min(nextFillAt(), nextCorrectionAt(allCorrections));
+            long version = Math.min(Math.min(stepAt, endAt), Math.min(tradeAt, triggerAt()));
             if (version == Long.MAX_VALUE) {
                 cancelAnswered |= !cancelId().isEmpty()
                         && reports.stream().anyMatch(report -> report.clOrdId().equals(cancelId()));
                 return reports;
             }
             List<ExecutionReport> into = known.test(version) ? new ArrayList<>() : reports;
+            if (triggerAt() == version) {
+                tellTrigger(into);
+            }
             tellVersion(into, version, stepAt == version ? steps.removeFirst() : step, endAt == version);
             while (nextCorrectionAt(allCorrections) == version) {
                 tellCorrection(into, allCorrections.get(corrections++));
@@ -209,6 +216,19 @@ public final class ReportedOrder {
                 .skip(fills)
                 .filter(fill -> versions.test(fill.version()))
                 .allMatch(fill -> next.surplusMicros(fill.price(), fill.size(), fill.feeMicros()) >= 0);
+    }
+
+    private long triggerAt() {
+        Released released = order.released();
+        return triggered || released == null || released.triggerVersion() == 0 ? Long.MAX_VALUE : released.triggerVersion();
+    }
+
+    /** FIX 4.4 has no ExecType for a trigger. */
+    private void tellTrigger(List<ExecutionReport> reports) {
+        triggered = true;
+        Released released = Objects.requireNonNull(order.released());
+        String text = "its stop triggered, with the market at " + Dollars.priceText(released.triggerPrice());
+        reports.add(event(ExecType.RESTATED, "triggered", released.triggeredAtMicros(), clOrdId(), null, text));
     }
 
     private long nextFillAt() {
