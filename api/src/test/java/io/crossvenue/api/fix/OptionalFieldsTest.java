@@ -94,7 +94,8 @@ class OptionalFieldsTest {
         assertThat(heard.get(2))
                 .isEqualTo("150=D 39=0 11=b 17=%s:triggered 14=0 58=its stop triggered, with the market at 0.55"
                         .formatted(cluster.named("a").id()));
-        assertThat(bench.logOn("alice", "other", "0").heard(150, 39, 11, 17, 14, 58)).isEqualTo(heard);
+        assertThat(bench.logOn("alice", "other", "0").heard(150, 39, 11, 17, 14, 58))
+                .isEqualTo(heard);
     }
 
     @Test

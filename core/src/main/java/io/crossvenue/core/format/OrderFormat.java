@@ -166,7 +166,9 @@ public final class OrderFormat {
 
     private static void released(ByteWriter out, Released released, long base) {
         out.size(released.size()).time(released.atMicros(), base);
-        out.time(released.triggeredAtMicros(), base).number(released.triggerPrice()).number(released.triggerVersion());
+        out.time(released.triggeredAtMicros(), base)
+                .number(released.triggerPrice())
+                .number(released.triggerVersion());
     }
 
     private static Released released(ByteReader in, long base) {

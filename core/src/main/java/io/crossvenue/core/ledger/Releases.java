@@ -40,7 +40,12 @@ final class Releases {
         } else {
             draft.released = before == null
                     ? new Released(size, draft.atMicros, 0, 0, 0)
-                    : new Released(size, draft.atMicros, before.triggeredAtMicros(), before.triggerPrice(), before.triggerVersion());
+                    : new Released(
+                            size,
+                            draft.atMicros,
+                            before.triggeredAtMicros(),
+                            before.triggerPrice(),
+                            before.triggerVersion());
         }
         return true;
     }

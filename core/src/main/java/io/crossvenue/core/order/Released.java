@@ -10,4 +10,5 @@ import io.crossvenue.core.Hundredths;
  * @param triggerPrice the market's price that triggered it, as the leader saw it
  * @param triggerVersion the order's version that recorded the trigger; 0 if it has no stop
  */
-public record Released(@Hundredths long size, long atMicros, long triggeredAtMicros, int triggerPrice, long triggerVersion) {}
+public record Released(
+        @Hundredths long size, long atMicros, long triggeredAtMicros, int triggerPrice, long triggerVersion) {}

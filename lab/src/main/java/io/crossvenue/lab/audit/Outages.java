@@ -32,6 +32,7 @@ final class Outages {
     private final Map<String, Spans> heldUp = new HashMap<>();
     private final Map<String, Spans> stranded = new HashMap<>();
     private final Map<String, Long> storedAt = new HashMap<>();
+    private final Set<String> breached = new HashSet<>();
     private boolean complete;
     private long jitterMicros;
     private long clocksInDoubtFrom = Spans.FOR_EVER;
@@ -46,6 +47,7 @@ final class Outages {
             }
             case "fault" -> failovers.add(t, t + FAILOVER_MICROS);
             case "killSwitch" -> switches.add(t, Spans.FOR_EVER);
+            case "breached" -> breached.add(fields.text("orderId"));
             case "mostWereSlow" -> mostWereSlow.add(t, Spans.FOR_EVER);
             case "clocksInDoubt" -> clocksInDoubtFrom = Math.min(clocksInDoubtFrom, t);
             case "noMajority" -> addSpan(withoutMajority, fields);
@@ -137,6 +139,10 @@ final class Outages {
 
     boolean killSwitchBy(long t) {
         return switches.meets(t, t + 1);
+    }
+
+    boolean stoppedForALoss(String orderId) {
+        return breached.contains(orderId);
     }
 
     private Spans withRightClocks(Line submit, Spans time) {

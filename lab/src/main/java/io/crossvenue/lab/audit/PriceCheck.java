@@ -100,6 +100,7 @@ final class PriceCheck {
         return submit.workFor != 0
                 && !parent.settledByHand()
                 && !run.outages.killSwitchBy(endedAt)
+                && !run.outages.stoppedForALoss(parent.id)
                 && run.outages.faultless(submit, life) == life.length();
     }
 

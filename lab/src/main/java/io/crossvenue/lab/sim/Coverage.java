@@ -42,6 +42,7 @@ public final class Coverage {
             ShortRetention.Happening.class,
             ScarceSessions.Happening.class,
             RescueKill.Happening.class,
+            LossCheck.Happening.class,
             LongOutage.Happening.class,
             TraderHabits.Whim.class,
             Storage.PowerCut.class);

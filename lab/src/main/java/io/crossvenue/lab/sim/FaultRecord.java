@@ -3,6 +3,7 @@ package io.crossvenue.lab.sim;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.Stop;
 import io.crossvenue.virtual.Conditions;
 import io.crossvenue.virtual.Delay;
 import io.crossvenue.virtual.Machine;
@@ -38,6 +39,7 @@ import java.util.stream.Stream;
  *       shard had no majority, so that no other router was ready.
  *   <li>{@code stored}: {@code orderId}. An order of a trader who was once stranded first reached an archive.
  *   <li>{@code killSwitch}: an operator began to turn one on, or the desk rightly stopped for a cancel by hand.
+ *   <li>{@code breached}: {@code orderId}. The order was stopped for its trader's loss. {@link LossCheck} checks the cause.
  * </ul>
  */
 final class FaultRecord {
@@ -137,6 +139,9 @@ final class FaultRecord {
     }
 
     void traderHeard(Order order) {
+        if (order.isFinal() && order.stop() == Stop.LOSS_LIMIT) {
+            line("breached", world.wallMicros()).put("orderId", order.id());
+        }
         if (order.isFinal() && onceStranded.contains(order.key().trader())) {
             int shard = cluster.shardOf(order.key().contract());
             storedEnds

@@ -31,6 +31,7 @@ final class Hardships {
         SLICES(0.03),
         STOPS(0.03),
         WORKED_ORDERS_AMONG_BUSTS(0.05),
+        LOSS_LIMIT(0.1),
         BROKERS(0.2);
 
         private final double shareOfSeeds;
@@ -103,6 +104,7 @@ final class Hardships {
             case MANY_CHILDREN -> workThinBooks();
             case CHILDREN_LEFT_TO_AN_OPERATOR -> loseChildrenForGood(anyVenue());
             case LITTLE_CASH_AND_LOST_ACKS -> someVenues().forEach(this::prefund);
+            case LOSS_LIMIT -> sets.add("limits.dailyLoss=" + pick("'20'", "'150'", "'500'"));
             case ICEBERGS -> work("icebergShare");
             case SLICES -> work("slicedShare");
             case STOPS -> work("stopShare");

@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * Checks what the audit cannot see in the records: that replicas agree, that no process found itself broken, and that
  * amendments, late repeats, reads and kill switches did what they should.
  *
- * <p>A simulated run fails on these violations, which are found here and in {@code MoneyCheck}, {@code Restore} and
+ * <p>A simulated run fails on these violations, which are found here and in {@code MoneyCheck}, {@code LossCheck}, {@code Restore} and
  * {@code Simulation}:
  *
  * <ul>
@@ -47,6 +47,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>{@code not-recovered}: 30 s after the last order, a replica is not ready or its archive is short.
  *   <li>{@code wrong-money}: A corrected or hand-settled child's size, value or fees are not its venue's, 10 s after
  *       the venue's last change.
+ *   <li>{@code breach-missed}, {@code breach-invented}, {@code breach-ignored}: See {@link LossCheck}.
  *   <li>{@code not-archived}: A finished order is not stored as its trader heard it.
  *   <li>{@code paused-without-cause}: An order is left paused with no unsettled child on a {@code finality: none}
  *       venue.
@@ -244,6 +245,15 @@ final class InvariantChecker {
 
     void inspectHoldings(String router, OrderStore store) {
         HoldingsCheck.inspect(router, store, violations);
+    }
+
+    /** The newest version of each order that its trader has heard. Call it before {@link #findings}. */
+    List<Order> ordersHeard() {
+        return List.copyOf(newestHeard.values());
+    }
+
+    Violations violations() {
+        return violations;
     }
 
     boolean haveTradersLeft() {

@@ -124,6 +124,12 @@ public final class Simulation {
                 new SimPositions(desk, cluster, setup.scenario(), positions).record(world);
             }
         }
+        if (quiesced && setup.scenario().deskLimits().dailyLossMicros() != 0) {
+            AfterTrading after = new AfterTrading(world, desk, cluster, setup.scenario(), story::add);
+            after.eventually(operatorIsDone);
+            new LossCheck(after, checker.violations()).check(checker.ordersHeard());
+            quiesced = quiesceAndInspect();
+        }
         long retentionMillis = quiesced ? rareFaults.perhapsLowerRetention() : 0;
         boolean aged = retentionMillis > 0;
         if (aged) {

@@ -28,6 +28,7 @@ final class Campaigns {
                                 Hardships.Kind.ICEBERGS,
                                 Hardships.Kind.SLICES,
                                 Hardships.Kind.STOPS,
+                                Hardships.Kind.LOSS_LIMIT,
                                 Hardships.Kind.WORKED_ORDERS_AMONG_BUSTS,
                                 Hardships.Kind.CHILDREN_LEFT_TO_AN_OPERATOR,
                                 Hardships.Kind.LITTLE_CASH_AND_LOST_ACKS)

@@ -220,7 +220,9 @@ public final class ReportedOrder {
 
     private long triggerAt() {
         Released released = order.released();
-        return triggered || released == null || released.triggerVersion() == 0 ? Long.MAX_VALUE : released.triggerVersion();
+        return triggered || released == null || released.triggerVersion() == 0
+                ? Long.MAX_VALUE
+                : released.triggerVersion();
     }
 
     /** FIX 4.4 has no ExecType for a trigger. */

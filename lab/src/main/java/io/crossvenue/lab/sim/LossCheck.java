@@ -1,0 +1,165 @@
+package io.crossvenue.lab.sim;
+
+import io.crossvenue.core.desk.Desk;
+import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.Kill;
+import io.crossvenue.core.desk.Limits;
+import io.crossvenue.core.desk.LossCount;
+import io.crossvenue.core.desk.Trader;
+import io.crossvenue.core.desk.TradingDay;
+import io.crossvenue.core.money.Dollars;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.Stop;
+import io.crossvenue.core.position.Valuation;
+import io.crossvenue.lab.audit.Violations;
+import io.crossvenue.lab.scenario.Scenario;
+import io.crossvenue.router.front.Front;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Judges the limit on daily loss once the traders have left. It then lifts every breach, so that later stories can trade.
+ *
+ * <ul>
+ *   <li>{@code breach-missed}: A trader's positions, whose cash, fees and sizes the audit compares with the venues' records,
+ *       showed a loss over the limit for three seconds, and no breach is in force.
+ *   <li>{@code breach-invented}: An order was stopped for a breach that the desk never had, a broker was found in breach,
+ *       or the loss that was found is within the limit.
+ *   <li>{@code breach-ignored}: A shard took an order that is not a close after it had stopped another of that trader's for
+ *       the breach.
+ * </ul>
+ */
+final class LossCheck {
+    /** How traders stood when they had left. */
+    enum Happening {
+        TRADER_IN_BREACH,
+        TRADER_WITHIN_THE_LIMIT
+    }
+
+    private static final int LOOKS = 30;
+    private static final Duration BETWEEN_LOOKS = Duration.ofMillis(100);
+    private static final Duration PATIENCE = Duration.ofSeconds(30);
+    private static final long RETRY_NS = 100_000_000;
+    private static final Limits OUT_OF_REACH =
+            new Limits(0, 0, 0, 0, 0, 0, 0, 0, 100_000_000_000_000L, TradingDay.MIDNIGHT_UTC);
+
+    private final AfterTrading after;
+    private final Violations violations;
+    private final long limitMicros;
+    private final List<String> traders;
+
+    LossCheck(AfterTrading after, Violations violations) {
+        this.after = after;
+        this.violations = violations;
+        limitMicros = after.scenario().deskLimits().dailyLossMicros();
+        traders = IntStream.range(0, after.scenario().traders())
+                .mapToObj(Scenario::traderName)
+                .toList();
+    }
+
+    void check(List<Order> heard) {
+        Map<String, Long> leastLosses = leastLosses();
+        Desk desk = ask(Front::confirmDesk);
+        if (desk == null) {
+            return;
+        }
+        for (String name : traders) {
+            Trader trader = Objects.requireNonNull(desk.trader(name));
+            List<Order> own = heard.stream()
+                    .filter(order -> order.key().trader().equals(name))
+                    .toList();
+            judge(trader, leastLosses.getOrDefault(name, 0L), own);
+            if (!trader.broker()) {
+                change(new DeskChange.SetLimits(name, OUT_OF_REACH));
+                change(new DeskChange.SetKill(new Kill(Kill.Scope.TRADER, name), false));
+            }
+        }
+    }
+
+    private void judge(Trader trader, long leastLossMicros, List<Order> orders) {
+        LossCount count = Objects.requireNonNullElse(trader.loss(), LossCount.FIRST);
+        List<Order> stopped =
+                orders.stream().filter(order -> order.stop() == Stop.LOSS_LIMIT).toList();
+        if (count.liftedAtMicros() != 0) {
+            return; // Turning its kill switch off began a count that its positions do not show.
+        }
+        if (count.breachedAtMicros() != 0) {
+            after.world().count(Happening.TRADER_IN_BREACH);
+            if (trader.broker() || count.breachMicros() <= limitMicros) {
+                violations.add("breach-invented", trader.describeBreach());
+            }
+            stopped.forEach(order -> checkNoneOpensAfter(order, orders));
+        } else if (!stopped.isEmpty()) {
+            violations.add("breach-invented", stopped.get(0).id() + " was stopped, and its trader has no breach");
+        } else if (leastLossMicros > limitMicros && !trader.broker()) {
+            violations.add("breach-missed", trader.name() + " has lost " + Dollars.moneyText(leastLossMicros));
+        } else if (!trader.broker()) {
+            after.world().count(Happening.TRADER_WITHIN_THE_LIMIT);
+        }
+    }
+
+    private void checkNoneOpensAfter(Order stopped, List<Order> orders) {
+        SimCluster cluster = after.cluster();
+        orders.stream()
+                .filter(order -> cluster.shardOf(order.key().contract())
+                        == cluster.shardOf(stopped.key().contract()))
+                .filter(order -> order.timeline().firstVersion() > stopped.version())
+                .filter(order -> !order.submitted().options().reduceOnly())
+                .forEach(order -> violations.add("breach-ignored", order.id() + " came after " + stopped.id()));
+    }
+
+    /** A position with no mark leaves its trader's loss unknown, which counts as 0. */
+    private Map<String, Long> leastLosses() {
+        Map<String, Long> least = new HashMap<>();
+        for (int look = 0; look < LOOKS; look++) {
+            for (String trader : traders) {
+                Front.PositionPage page = ask(front ->
+                        front.positions(trader, "", "", after.scenario().allContracts()));
+                if (page == null) {
+                    return Map.of();
+                }
+                long loss = -page.retired().realizedMicros();
+                for (Valuation row : page.rows()) {
+                    loss -= row.realizedMicros() + row.unrealizedMicros();
+                }
+                least.merge(trader, page.rows().stream().anyMatch(row -> row.unmarked() > 0) ? 0 : loss, Math::min);
+            }
+            after.world().runFor(BETWEEN_LOOKS);
+        }
+        return least;
+    }
+
+    private void change(DeskChange change) {
+        ask(front -> front.change(SimCluster.OPERATOR, change));
+    }
+
+    private <T> @Nullable T ask(Function<Front, CompletableFuture<T>> request) {
+        CompletableFuture<T> answer = new CompletableFuture<>();
+        insist(request, answer, 0);
+        if (!after.world().runUntil(answer::isDone, PATIENCE)) {
+            answer.cancel(false);
+            violations.add("not-recovered", "no router answered a call about the limit on daily loss");
+            return null;
+        }
+        return answer.join();
+    }
+
+    private <T> void insist(Function<Front, CompletableFuture<T>> request, CompletableFuture<T> answer, int turn) {
+        List<SimRouter> routers = after.cluster().routers;
+        if (!answer.isDone()) {
+            Channel.callOnce(
+                    after.desk(),
+                    routers.get(turn % routers.size()),
+                    request,
+                    answer::complete,
+                    why -> after.desk().schedule(RETRY_NS, () -> insist(request, answer, turn + 1)));
+        }
+    }
+}
