@@ -46,9 +46,21 @@ abstract class ConsoleFixture {
 
     void openContract(int router, String key, String contract) {
         browser.signIn(url(router), key);
-        browser.sees("#connection", "Live on router " + router);
+        awaitLiveOn(router);
         browser.press("/", contract, ENTER);
         browser.sees("#book-name", contract + " YES");
+    }
+
+    /** On a busy machine that router may not be serving at the first probe. The console then moves, and only a reload brings it back. */
+    private void awaitLiveOn(int router) {
+        List<String> wanted = List.of("Live on router " + router);
+        Browser.eventually(() -> {
+            List<String> shown = browser.texts("#connection.good");
+            if (!shown.isEmpty() && !shown.equals(wanted)) {
+                browser.reload();
+            }
+            assertThat(shown).isEqualTo(wanted);
+        });
     }
 
     void openOperations(int router, String key) {
