@@ -1,0 +1,126 @@
+package io.crossvenue.router.front;
+
+import static io.crossvenue.router.front.Futures.map;
+
+import io.crossvenue.core.desk.Trader;
+import io.crossvenue.core.ledger.FirstSentOrders;
+import io.crossvenue.core.order.Amendment;
+import io.crossvenue.core.order.Execution;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderIds;
+import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.core.order.OrderRef;
+import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.session.SessionEpoch;
+import io.crossvenue.router.call.Call;
+import io.crossvenue.router.call.Notice;
+import io.crossvenue.router.call.Timing;
+import io.crossvenue.router.clock.MajorityClock;
+import io.crossvenue.router.front.Front.Accepted;
+import io.crossvenue.router.front.Front.CancelledById;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Enters, changes and reads one order, on whichever shard has it. */
+final class OneOrderCalls {
+    private final MajorityClock clock;
+    private final ShardDispatch dispatch;
+    private final ContractRouting routing;
+
+    OneOrderCalls(MajorityClock clock, ShardDispatch dispatch, ContractRouting routing) {
+        this.clock = clock;
+        this.dispatch = dispatch;
+        this.routing = routing;
+    }
+
+    CompletableFuture<Accepted> submit(OrderKey key, Terms terms, Timing timing) {
+        // Only these are dated by their arrival at this router, and by nothing that their clients say.
+        boolean datedHere = timing.date().source() > 0 && timing.epoch() == null;
+        long waitedNs = datedHere ? Math.max(0, clock.micros() - timing.date().latestMicros()) * 1_000 : 0;
+        return routing.entering(
+                key,
+                terms,
+                timing,
+                shard -> dispatch.on(
+                        shard,
+                        key.trader(),
+                        client -> client.change(key.trader(), new Call.Submit(key, terms), timing, waitedNs)));
+    }
+
+    CompletableFuture<Accepted> closeFor(String operator, OrderKey key, Terms terms, Timing timing) {
+        return routing.entering(
+                key, terms, timing, shard -> dispatch.one(shard, operator, new Call.Submit(key, terms), timing));
+    }
+
+    CompletableFuture<Order> ruleOut(
+            SessionEpoch epoch, OrderKey key, @Nullable Terms terms, @Nullable FirstSentOrders own) {
+        return map(
+                routing.entering(
+                        key,
+                        null,
+                        Timing.NONE,
+                        shard -> dispatch.one(
+                                shard, key.trader(), new Call.RuleOut(key, terms, own), Timing.NONE.in(epoch))),
+                Accepted::order);
+    }
+
+    CompletableFuture<Accepted> cancel(Trader viewer, OrderRef order, @Nullable String cancelId) {
+        return about(
+                order,
+                shard -> dispatch.one(
+                        shard, viewer.name(), new Call.Cancel(owner(viewer), order, cancelId), Timing.NONE));
+    }
+
+    CompletableFuture<CancelledById> cancelOrBar(OrderKey key) {
+        return routing.about(
+                key.contract(),
+                shard -> Futures.then(
+                        dispatch.on(shard, key.trader(), client -> client.cancelOrBar(key)),
+                        done -> done.order() != null
+                                ? CompletableFuture.completedFuture(done)
+                                : map(routing.neverHad(shard, key), none -> done)));
+    }
+
+    CompletableFuture<Accepted> amend(Trader viewer, OrderRef order, Amendment amendment, Timing timing) {
+        return about(
+                order,
+                shard -> dispatch.one(shard, viewer.name(), new Call.Amend(owner(viewer), order, amendment), timing));
+    }
+
+    CompletableFuture<Order> order(Trader viewer, OrderRef order) {
+        IntFunction<CompletableFuture<Order>> read = shard -> dispatch.read(
+                shard,
+                viewer.name(),
+                new Call.Get(viewer.seesAll() ? "" : viewer.name(), order),
+                ShardReads.CONFIRMED,
+                one -> ((Notice.One) one).order());
+        return about(order, read);
+    }
+
+    CompletableFuture<Order> settleByHand(
+            String by, String childId, List<Execution> fills, String note, boolean route, Timing timing) {
+        return map(
+                dispatch.one(
+                        dispatch.shardOfOrder(OrderIds.parentOf(childId)),
+                        by,
+                        new Call.SettleByHand(childId, fills, note, route),
+                        timing),
+                Accepted::order);
+    }
+
+    CompletableFuture<Order> resume(String by, String orderId, Timing timing) {
+        return map(dispatch.one(dispatch.shardOfOrder(orderId), by, new Call.Resume(orderId), timing), Accepted::order);
+    }
+
+    private <T> CompletableFuture<T> about(OrderRef order, IntFunction<CompletableFuture<T>> request) {
+        return order instanceof OrderRef.ByKey byKey
+                ? routing.finding(byKey.key(), request)
+                : request.apply(dispatch.shardOfOrder(((OrderRef.ById) order).orderId()));
+    }
+
+    private static String owner(Trader viewer) {
+        return viewer.operator() ? "" : viewer.name();
+    }
+}
