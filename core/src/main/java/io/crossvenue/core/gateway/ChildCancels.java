@@ -91,7 +91,7 @@ final class ChildCancels {
                 && !watch.venueOrder.immediate()
                 && time.nowNs() - watch.cancelSentNs >= BLIND_REPEAT_NS
                 && !poller.finality.cannotArrive(watch, Long.MAX_VALUE)
-                && (ofStuckShare || poller.scheduler.takeStuckShare())) {
+                && (ofStuckShare || poller.scheduler.budget.takeStuckShare())) {
             listener.count(RoutingEvent.CANCEL_REPEATED);
             time.after(0, () -> cancel(watch)); // The scheduler is in the middle of sending.
         }

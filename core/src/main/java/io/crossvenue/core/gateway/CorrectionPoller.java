@@ -95,7 +95,7 @@ public final class CorrectionPoller {
             pollAfter(UNANSWERED_NS);
         } else {
             pollAfter(EVERY_NS); // The request is dropped if the session ends first.
-            poller.scheduler.page(this, false, () -> send(session));
+            poller.scheduler.queries.page(this, false, () -> send(session));
         }
     }
 

@@ -117,8 +117,8 @@ public final class MassStatus {
 
     /** Whether a list could settle more waiting children than it has pages, and than a second's queries would. */
     private boolean sparesManyQueries() {
-        long many = Math.max((long) poller.scheduler.queriesPerSec(), 2L * poller.watched() / USUAL_PAGE);
-        return poller.scheduler.moreWaitToAskThan(many, children::couldSettle);
+        long many = Math.max((long) poller.scheduler.budget.queriesPerSec(), 2L * poller.watched() / USUAL_PAGE);
+        return poller.scheduler.queries.moreWaitToAskThan(many, children::couldSettle);
     }
 
     void received(StatusPage page) {
@@ -219,7 +219,7 @@ public final class MassStatus {
         public void page(List<ListedChild> listed, Runnable next) {
             // The open children come first, and the ended ones may fill more pages than this term has time for.
             if (listed.stream().anyMatch(child -> !child.open())) {
-                poller.resting.askIfAtMost((int) (ASKED_WITHOUT_LIST_SEC * poller.scheduler.queriesPerSec()));
+                poller.resting.askIfAtMost((int) (ASKED_WITHOUT_LIST_SEC * poller.scheduler.budget.queriesPerSec()));
             }
             time.after(BETWEEN_CATCH_UP_PAGES_NS, next);
         }
@@ -228,7 +228,7 @@ public final class MassStatus {
         public boolean enough() {
             return poller.resting.allConfirmed()
                     && !poller.scheduler.cancelsWait()
-                    && !poller.scheduler.moreWaitToAskThan(1, children::couldSettle);
+                    && !poller.scheduler.queries.moreWaitToAskThan(1, children::couldSettle);
         }
 
         @Override

@@ -53,13 +53,13 @@ final class PageRequest {
         id = "";
         pageTimeNs = 0;
         alarm.cancel();
-        poller.scheduler.forgetPage(this);
+        poller.scheduler.queries.forgetPage(this);
     }
 
     private void ask(BooleanSupplier urgent, BiConsumer<VenueConnection, String> write, int asked) {
         VenueConnection session = poller.session();
         if (session != null) {
-            poller.scheduler.page(this, urgent.getAsBoolean(), () -> {
+            poller.scheduler.queries.page(this, urgent.getAsBoolean(), () -> {
                 askedNs = asked == 0 ? time.nowNs() : askedNs;
                 long delayNs = ASK_AGAIN_NS + 2 * Math.max(poller.timing.roundTripNs(0.9), pageTimeNs);
                 alarm = time.after(delayNs << Math.min(asked, DOUBLINGS_MAX), () -> ask(urgent, write, asked + 1));

@@ -53,7 +53,7 @@ final class SideInquiries {
             return others.isEmpty() ? null : others;
         });
         if (!byChild.containsKey(inquiry.venueOrder.childId())) {
-            poller.scheduler.forgetSideQuery(inquiry.venueOrder);
+            poller.scheduler.queries.forgetSideQuery(inquiry.venueOrder);
         }
     }
 
@@ -78,12 +78,13 @@ final class SideInquiries {
         VenueConnection current = poller.session();
         ChildWatch watch = poller.watch(child.childId());
         boolean written = watch == null || watch.boundTo == null;
-        boolean tooSoon = inquiry.cancels() && !afresh && poller.scheduler.hasSideQueryQueued(child);
+        boolean tooSoon = inquiry.cancels() && !afresh && poller.scheduler.queries.hasSideQueryQueued(child);
         if (current != null && written && !tooSoon) {
             if (inquiry.cancels()) {
                 poller.scheduler.cancelStray(child.childId(), () -> current.cancel(child));
             }
-            poller.scheduler.queueSideQuery(child, () -> poller.query(inquiry, current, child.sizeHundredths()));
+            poller.scheduler.queries.queueSideQuery(
+                    child, () -> poller.query(inquiry, current, child.sizeHundredths()));
         }
         inquiry.alarm = time.after(inquiry.delayNs(), () -> ask(inquiry, false));
     }

@@ -47,7 +47,7 @@ final class TripProbe {
                 && subject != null
                 && !awaited
                 && poller.timing.slowAndQuiet(now, EVERY_NS)
-                && poller.scheduler.takeSpareQuery()) {
+                && poller.scheduler.queries.takeSpareQuery()) {
             queryId = poller.newQueryId();
             askedNs = now;
             session.query(subject, queryId, subject.sizeHundredths());
