@@ -120,7 +120,7 @@ final class DeskRevisions {
 
     private void stepBooks(Desk before, Desk next, List<Revision> news, long atMicros) {
         if (ledger.rules().atLeast(LedgerRules.FROM_0_7)) {
-            ledger.positions().beginKeepingFreed(before.revision());
+            ledger.positions().ends.beginKeepingFreed(before.revision());
         }
         DeskRewind toFork = DeskSteps.rewind(before, next, news);
         if (toFork != null && ledger.rules().atLeast(LedgerRules.FROM_0_7)) {
@@ -138,17 +138,17 @@ final class DeskRevisions {
             new Renaming(ledger.positions())
                     .ofThoseListedElsewhere(last, step, ledger.lastNumber())
                     .ifPresent(text -> ledger.alert(new Note(atMicros, DeskCopies.AUTHOR, text)));
-            ledger.positions().keepFreed(last, step, followed, next.revision());
+            ledger.positions().ends.keepFreed(last, step, followed, next.revision());
             // One that has left with no retirement was only in a dropped copy, and its positions stay.
             changeBooks(last, step, step.ends().retiredSince(last.ends()));
             last = step;
         }
-        ledger.positions().sweep(next);
+        ledger.positions().ends.sweep(next);
     }
 
     private void changeBooks(Desk before, Desk next, List<String> retired) {
         gone(before, next).forEach(ledger::forget);
-        ledger.positions().deskChanged(before, next, retired);
+        ledger.positions().ends.deskChanged(before, next, retired);
     }
 
     private static List<String> gone(Desk before, Desk next) {

@@ -35,7 +35,7 @@ public sealed interface PositionCommand extends Command {
     record SweepCustomers() implements PositionCommand {
         @Override
         public boolean applyTo(Ledger ledger, long atMicros) {
-            return ledger.positions().sweep(ledger.desk());
+            return ledger.positions().ends.sweep(ledger.desk());
         }
     }
 
@@ -53,6 +53,7 @@ public sealed interface PositionCommand extends Command {
         public boolean applyTo(Ledger ledger, long atMicros) {
             long archived = ledger.evictedThrough();
             return ledger.positions()
+                    .bookings
                     .begin(
                             new PositionState.Start(ledger.ids().shard(), shards, archived, archived > 0),
                             ledger.desk(),
@@ -73,7 +74,7 @@ public sealed interface PositionCommand extends Command {
             for (Holding.Named held : holdings) {
                 OrderKey key = SharedNames.of(ledger.desk(), new OrderKey(held.trader(), held.contract(), ""));
                 long withOpenBuys = RiskCheck.reachByArchive(ledger, key, Side.BUY, held.holding());
-                positions.carry(
+                positions.bookings.carry(
                         key.trader(),
                         key.contract(),
                         withOpenBuys
@@ -81,7 +82,7 @@ public sealed interface PositionCommand extends Command {
                         ledger.desk());
             }
             if (last) {
-                positions.endCarrying();
+                positions.bookings.endCarrying();
                 ledger.orders().forgetExposures();
             }
             return true;

@@ -45,7 +45,7 @@ public final class PositionRewind {
 
     /** Returns the desk that the positions then stand at. */
     public Desk takeBack() {
-        positions.takeBack(rewind.dropped(), rewind.atFork(List.of()));
+        positions.ends.takeBack(rewind.dropped(), rewind.atFork(List.of()));
         List<Row> freed = removeOwnRows();
         Map<String, FreedName> first = new TreeMap<>();
         for (int i = freed.size() - 1; i >= 0; i--) {
@@ -56,12 +56,12 @@ public final class PositionRewind {
             if (!held.isEmpty() || (last && !positions.in(name).tradable().isEmpty())) {
                 later.add(new Later(name, held, last));
             }
-            positions.putBack(row);
-            positions.takeBack(row.freed().desk(), rewind.aloneAtFork(row.freed()));
+            positions.ends.putBack(row);
+            positions.ends.takeBack(row.freed().desk(), rewind.aloneAtFork(row.freed()));
         }
         Desk atFork = rewind.atFork(List.copyOf(first.values()));
         if (anyLost) {
-            positions.restartSettlements(atFork);
+            positions.ends.restartSettlements(atFork);
         }
         return atFork;
     }

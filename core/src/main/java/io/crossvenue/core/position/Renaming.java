@@ -26,7 +26,7 @@ public final class Renaming {
         List<String> renamed = new ArrayList<>();
         for (String name : next.contractsChangedSince(before)) {
             if (!positions.in(name).isEmpty() && next.contract(name) != null && !positions.isOfShard(next, name)) {
-                positions.finishSweeps(name, before);
+                positions.ends.finishSweeps(name, before);
                 Map<String, TraderPosition> held = takeOut(name, List.of());
                 if (!held.isEmpty() || !positions.in(name).tradable().isEmpty()) {
                     renamed.add(name + " as " + rename(name, held, lastOrder, next));

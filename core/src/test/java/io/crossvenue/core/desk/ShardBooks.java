@@ -99,7 +99,7 @@ final class ShardBooks {
                 new Command.Report(
                         1, child, ChildState.FILLED, size, List.of(new Execution("x", price, size, 0)), 0, ""),
                 1);
-        ledger.positions().changed(null, versions.get(versions.size() - 1), desk());
+        ledger.positions().bookings.changed(null, versions.get(versions.size() - 1), desk());
     }
 
     /** What its leader's alerts have said of its books. */

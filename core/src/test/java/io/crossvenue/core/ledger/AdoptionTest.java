@@ -73,7 +73,8 @@ class AdoptionTest {
         propose(new ShardCommand.AdoptRules(LedgerRules.CURRENT));
         propose(new PositionCommand.BeginPositions(1));
         commit(inFlight.size());
-        List.of(ahead, adopting, applying).forEach(ledger -> ledger.positions().endCarrying());
+        List.of(ahead, adopting, applying)
+                .forEach(ledger -> ledger.positions().bookings.endCarrying());
     }
 
     @ParameterizedTest

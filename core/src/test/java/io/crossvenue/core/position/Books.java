@@ -85,6 +85,7 @@ final class Books {
         if (rules.atLeast(LedgerRules.FROM_0_5) && !ledger.positions().complete()) {
             apply(new PositionCommand.BeginPositions(1));
             ledger.positions()
+                    .bookings
                     .carry(
                             TRADER,
                             CONTRACT,
@@ -92,7 +93,7 @@ final class Books {
                                     .mapToLong(order -> order.netYesSince(0))
                                     .sum(),
                             ledger.desk());
-            ledger.positions().endCarrying();
+            ledger.positions().bookings.endCarrying();
         }
     }
 

@@ -28,8 +28,8 @@ class DeskSumsTest {
     private final Desk desk = randomDesk();
 
     DeskSumsTest() {
-        positions.begin(new PositionState.Start(0, 1, 0, false), desk, List::of);
-        positions.carry("cy", "C0", 7_00, desk);
+        positions.bookings.begin(new PositionState.Start(0, 1, 0, false), desk, List::of);
+        positions.bookings.carry("cy", "C0", 7_00, desk);
     }
 
     @Test

@@ -117,7 +117,7 @@ public final class CustomersBenchmark {
     private void sweep(String name, DeskChange change) {
         LongSummaryStatistics turns = new LongSummaryStatistics();
         turns.accept(cpuNs(() -> change(change)));
-        while (ledger.positions().needsSweep()) {
+        while (ledger.positions().ends.needsSweep()) {
             turns.accept(cpuNs(() -> ledger.apply(new PositionCommand.SweepCustomers(), nowMicros)));
         }
         System.out.printf(

@@ -41,7 +41,7 @@ public final class PositionsBenchmark {
         long emptyBytes = heapBytes();
         Positions positions = new Positions(PositionState.NONE);
         positions.keepRecords(desk, 0, 1, 0);
-        positions.begin(new PositionState.Start(0, 1, 0, false), desk, List::of);
+        positions.bookings.begin(new PositionState.Start(0, 1, 0, false), desk, List::of);
         SplittableRandom random = new SplittableRandom(1);
         for (int trader = 0; trader < TRADERS; trader++) {
             trade(
@@ -102,7 +102,7 @@ public final class PositionsBenchmark {
                     "",
                     1));
         }
-        positions.deskChanged(
+        positions.ends.deskChanged(
                 desk,
                 desk.after(Revision.following(desk.version(), 1, "", 1, new DeskChange.Adjust(trades))),
                 List.of());

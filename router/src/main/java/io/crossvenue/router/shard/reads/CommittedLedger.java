@@ -67,7 +67,7 @@ public final class CommittedLedger {
     }
 
     long forgottenMicros() {
-        return ledger.get().positions().forgottenMicros();
+        return ledger.get().positions().ends.forgottenMicros();
     }
 
     Settlements.Part settlements(@Nullable SettlementMark after) {
