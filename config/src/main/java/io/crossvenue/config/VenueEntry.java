@@ -5,6 +5,7 @@ import io.crossvenue.adapter.VenueAddress;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.SelfTrade;
+import io.crossvenue.core.desk.SelfTradeScope;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.money.Sizes;
@@ -39,6 +40,7 @@ public record VenueEntry(
         @Nullable Boolean tls,
         @Nullable String authority,
         @Nullable String selfTrade,
+        @Nullable String selfTradeScope,
         @Nullable String adapter,
         @Nullable String jar,
         @Nullable Map<String, String> settings,
@@ -62,6 +64,7 @@ public record VenueEntry(
         Dollars.price("tick", tick);
         Values.required("fee", fee);
         handling(selfTrade);
+        scope(selfTradeScope);
         step(sizeStep);
         Refusal.require(sessions == null || sessions >= 1, "sessions must be at least 1");
         Refusal.require(feedSessions == null || feedSessions >= 1, "feedSessions must be at least 1");
@@ -91,7 +94,8 @@ public record VenueEntry(
                 .loggingOnAs(Objects.requireNonNullElse(logonName, VenueTerms.DEFAULT_LOGON_NAME))
                 .withSizeStep(step(sizeStep))
                 .checkedAsNew()
-                .with(handling(selfTrade));
+                .with(handling(selfTrade))
+                .with(scope(selfTradeScope));
     }
 
     private static long step(@Nullable BigDecimal contracts) {
@@ -102,6 +106,10 @@ public record VenueEntry(
 
     private static SelfTrade handling(@Nullable String word) {
         return word == null ? SelfTrade.CANCEL_NEW : Values.choice("selfTrade", word, SelfTrade.class);
+    }
+
+    private static SelfTradeScope scope(@Nullable String word) {
+        return word == null ? SelfTradeScope.DESK : Values.choice("selfTradeScope", word, SelfTradeScope.class);
     }
 
     boolean secured(@Nullable Boolean everywhere) {
@@ -130,6 +138,7 @@ public record VenueEntry(
                 terms.sizeStep() % loaded.sizeStepHundredths() == 0,
                 "sizeStep is finer than the " + Sizes.text(loaded.sizeStepHundredths())
                         + " that the venue's adapter can carry");
+        loaded.guarantees().require(terms.selfTradeScope());
         if (selfTrade != null) {
             loaded.guarantees().require(terms.selfTrade());
         }

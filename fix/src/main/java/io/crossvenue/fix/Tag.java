@@ -143,6 +143,9 @@ public final class Tag {
     /** In a venue's Logon: an immediate order may have an expiry too, and is rejected if it arrives after that. */
     public static final int EXPIRES_IMMEDIATE = 20016;
 
+    /** On a venue's Logon: orders of different accounts trade with each other. */
+    public static final int ACCOUNTS_APART = 20017;
+
     /** On a mass status request, Y asks for an entry for each fill. A venue's Logon offers that with Y. */
     public static final int LIST_OF_FILLS = 20030;
 

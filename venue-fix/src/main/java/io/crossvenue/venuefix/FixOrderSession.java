@@ -52,7 +52,8 @@ final class FixOrderSession implements OrderSession, OrderClient.Listener {
                 child.immediate(),
                 child.lastEntryMicros(),
                 child.postOnly(),
-                child.expireMicros()));
+                child.expireMicros(),
+                child.account()));
     }
 
     @Override
@@ -110,6 +111,7 @@ final class FixOrderSession implements OrderSession, OrderClient.Listener {
                 .withExpiry(client.expiryStepMicros())
                 .withImmediateExpiry(client.expiresImmediate())
                 .withReduce(client.reduces())
+                .withAccountsApart(client.tellsAccountsApart())
                 .withListedTotals(true)
                 .withListedFills(client.listsFills());
         router.loggedOn(venueMicros);

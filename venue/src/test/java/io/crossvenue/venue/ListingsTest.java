@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crossvenue.venuefix.feed.ListedTerms;
 import io.crossvenue.venuefix.orders.Request;
 import java.math.RoundingMode;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Terms for each listing, and the other things that a venue does or says for the desk's sake. */
 class ListingsTest {
@@ -53,6 +56,30 @@ class ListingsTest {
 
         assertThat(desk.take("B-1", 55, 10).news())
                 .containsExactlyInAnyOrder("A-1 CANCELLED 0 SELF_TRADE", "B-1 WORKING 0", "B-1 FILLED 10 10@55");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "account, b/ann, b/bob, true",
+        "account, b/ann, b/ann, false",
+        "account, '', b/bob, false",
+        "account, b/ann, '', false",
+        "desk, b/ann, b/bob, false"
+    })
+    void onlyTwoDifferentAccountsTradeAndOnlyWhereTheyAreToldApart(
+            String scope, String maker, String taker, boolean trade) {
+        Rig rig = new Rig("venue: {selfTradeScope: '" + scope + "'}");
+        DeskConnection desk = rig.logOn();
+        rig.book("bids: [], asks: []");
+        desk.send(new Request.NewOrder("A-1", "C0", false, 5_400, 10_00, false, 0, false, 0, maker))
+                .news();
+
+        assertThat(desk.send(new Request.NewOrder("B-1", "C0", true, 5_500, 10_00, true, 0, false, 0, taker))
+                        .news())
+                .containsExactlyInAnyOrderElementsOf(
+                        trade
+                                ? List.of("B-1 WORKING 0", "B-1 FILLED 10 10@54", "A-1 FILLED 10 10@54")
+                                : List.of("B-1 WORKING 0", "B-1 CANCELLED 0 SELF_TRADE"));
     }
 
     @Test

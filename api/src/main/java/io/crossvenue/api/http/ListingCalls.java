@@ -116,16 +116,21 @@ final class ListingCalls {
 
     CompletableFuture<HttpAnswer> setVenueTerms(HttpCall call) {
         VenueTerms old = named(call, editor.desk());
-        JsonFields body = call.body("finality", "selfTrade", "tick", "sizeStep", "messagesPerSec", "queriesPerSec");
+        JsonFields body = call.body(
+                "finality", "selfTrade", "selfTradeScope", "tick", "sizeStep", "messagesPerSec", "queriesPerSec");
         VenueTerms terms = old.with(
                         body.choice("finality", old.finality()),
                         body.has("tick") ? body.price("tick") : old.tick(),
                         body.has("messagesPerSec") ? body.count("messagesPerSec") : old.messagesPerSec(),
                         body.has("queriesPerSec") ? body.count("queriesPerSec") : old.queriesPerSec())
                 .with(body.choice("selfTrade", old.selfTrade()))
+                .with(body.choice("selfTradeScope", old.selfTradeScope()))
                 .withSizeStep(body.has("sizeStep") ? body.size("sizeStep") : old.sizeStep());
         if (body.has("finality")) {
             guarantees(old.name()).require(terms.finality());
+        }
+        if (body.has("selfTradeScope")) {
+            guarantees(old.name()).require(terms.selfTradeScope());
         }
         if (body.has("selfTrade")) {
             guarantees(old.name()).require(terms.selfTrade());

@@ -9,6 +9,7 @@ import io.crossvenue.core.desk.Payout;
 import io.crossvenue.core.desk.Retired;
 import io.crossvenue.core.desk.Revision;
 import io.crossvenue.core.desk.SelfTrade;
+import io.crossvenue.core.desk.SelfTradeScope;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.money.FeeParts;
@@ -149,7 +150,8 @@ public final class ChangeSummary {
                                 venue.queriesPerSec())
                 + (venue.retired() ? " retired" : "")
                 + (venue.sizeStep() == Sizes.ONE ? "" : " in steps of " + Sizes.text(venue.sizeStep()))
-                + (venue.selfTrade() == SelfTrade.CANCEL_NEW ? "" : " " + Words.of(venue.selfTrade()));
+                + (venue.selfTrade() == SelfTrade.CANCEL_NEW ? "" : " " + Words.of(venue.selfTrade()))
+                + (venue.selfTradeScope() == SelfTradeScope.DESK ? "" : " by account");
     }
 
     private static String contract(Contract contract) {

@@ -253,6 +253,7 @@ public final class DeskJson {
             out.text("name", venue.name())
                     .word("finality", venue.finality())
                     .word("selfTrade", venue.selfTrade())
+                    .word("selfTradeScope", venue.selfTradeScope())
                     .size("sizeStep", venue.sizeStep())
                     .price("tick", venue.tick())
                     .number("messagesPerSec", venue.messagesPerSec())

@@ -91,7 +91,9 @@ public final class Explanation {
         }
         if (order.isFinal()) {
             Stop stop = order.stop();
-            String why = stop == null || order.status() == Status.FILLED ? "" : ": " + describe(stop);
+            String why = stop == null || order.status() == Status.FILLED
+                    ? ""
+                    : ": " + describe(stop) + forCustomer(order, stop);
             steps.add(new Step(
                     order.ended().atMicros(),
                     Event.FINISHED,
@@ -171,6 +173,12 @@ public final class Explanation {
                                     reason,
                                     asking)));
         }
+    }
+
+    private static String forCustomer(Order order, Stop stop) {
+        return order.forCustomer() && stop == Stop.OWN_ORDER_AHEAD
+                ? ". Customers trade only with other customers, and only at a venue that tells accounts apart"
+                : "";
     }
 
     private static String describe(Stop stop) {

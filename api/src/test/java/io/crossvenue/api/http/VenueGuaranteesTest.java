@@ -39,6 +39,7 @@ class VenueGuaranteesTest {
     void whatIsNotGuaranteedIsRefused() {
         assertRefused(
                 "{\"finality\":\"ordered\"}", "does not guarantee the finality ordered; it offers [deadline, none]");
+        assertRefused("{\"selfTradeScope\":\"account\"}", "does not guarantee the selfTradeScope account");
         assertRefused("{\"selfTrade\":\"cancel-resting\"}", "does not guarantee the selfTrade cancel-resting");
 
         assertThat(patch("{\"finality\":\"deadline\"}").statusCode()).isEqualTo(200);

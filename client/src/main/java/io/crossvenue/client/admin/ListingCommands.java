@@ -52,6 +52,13 @@ final class ListingCommands {
         @Nullable
         String selfTrade;
 
+        @Option(
+                names = "--self-trade-scope",
+                paramLabel = "desk|account",
+                description = "With account, a broker's customers trade with each other there.")
+        @Nullable
+        String selfTradeScope;
+
         @Option(names = "--tick", paramLabel = "DOLLARS", description = "Its price step.")
         @Nullable
         String tick;
@@ -72,6 +79,7 @@ final class ListingCommands {
         protected void run(ApiClient api) throws IOException, InterruptedException {
             JsonNode terms = body().put("finality", finality)
                     .put("selfTrade", selfTrade)
+                    .put("selfTradeScope", selfTradeScope)
                     .put("sizeStep", sizeStep)
                     .put("tick", tick)
                     .put("messagesPerSec", messagesPerSec)
@@ -289,7 +297,7 @@ final class ListingCommands {
                         .valueStream()
                         .map(fee -> fee.<ObjectNode>deepCopy().<JsonNode>set("name", venue.path("name"))))
                 .toList();
-        out.table(venues, "name finality selfTrade tick sizeStep messagesPerSec queriesPerSec retired")
+        out.table(venues, "name finality selfTrade selfTradeScope tick sizeStep messagesPerSec queriesPerSec retired")
                 .section(
                         "Fees (quadratic, notional, flat)",
                         venues,

@@ -4,6 +4,6 @@ package io.crossvenue.core.desk;
 public enum SelfTradeScope {
     /** All of them. */
     DESK,
-    /** Those of one account. */
+    /** All but those of two different accounts. An order with no account trades with none of the desk's. */
     ACCOUNT
 }

@@ -170,6 +170,10 @@ public record VenueTerms(
         return edited(draft -> draft.selfTrade = handling);
     }
 
+    public VenueTerms with(SelfTradeScope scope) {
+        return edited(draft -> draft.selfTradeScope = scope);
+    }
+
     public VenueTerms withSizeStep(long step) {
         return edited(draft -> draft.sizeStep = step);
     }
@@ -243,7 +247,7 @@ public record VenueTerms(
                 draft.selfTrade,
                 draft.logonName,
                 draft.sizeStep,
-                selfTradeScope,
+                draft.selfTradeScope,
                 draft.retired);
     }
 
@@ -256,6 +260,7 @@ public record VenueTerms(
         FeeSchedule fee;
         List<AnnouncedFee> announced;
         SelfTrade selfTrade;
+        SelfTradeScope selfTradeScope;
         String logonName;
         long sizeStep;
         boolean retired;
@@ -269,6 +274,7 @@ public record VenueTerms(
             fee = old.fee;
             announced = old.announcedAfter(Long.MIN_VALUE);
             selfTrade = old.selfTrade;
+            selfTradeScope = old.selfTradeScope;
             logonName = old.logonName;
             sizeStep = old.sizeStep;
         }

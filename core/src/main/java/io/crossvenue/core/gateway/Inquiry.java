@@ -31,8 +31,8 @@ abstract class Inquiry extends WatchList.Link {
     /** Queries from this id on were sent after the child, or on a later connection. */
     private long firstQueryId = Long.MAX_VALUE;
 
-    Inquiry(Terms terms, Child child) {
-        venueOrder = VenueOrder.of(terms, child);
+    Inquiry(Terms terms, Child child, String account) {
+        venueOrder = VenueOrder.of(terms, child, account);
         LeftUnder stored = child.intent().finality();
         leftUnder = stored == null ? null : Finality.of(stored);
     }

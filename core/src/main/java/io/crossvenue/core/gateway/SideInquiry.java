@@ -7,7 +7,7 @@ import io.crossvenue.core.venue.VenueReport;
 /** An inquiry that no order waits for. It says when to ask and what an answer proves, and {@link SideInquiries} does the rest. */
 abstract class SideInquiry extends Inquiry {
     SideInquiry(Terms terms, Child child) {
-        super(terms, child);
+        super(terms, child, "");
     }
 
     /** Called before each query. If it says no, it has {@linkplain SideInquiries#close closed} itself. */

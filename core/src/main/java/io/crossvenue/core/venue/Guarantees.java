@@ -3,6 +3,7 @@ package io.crossvenue.core.venue;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.SelfTrade;
+import io.crossvenue.core.desk.SelfTradeScope;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
@@ -50,7 +51,8 @@ public record Guarantees(
         LISTS_TOTALS,
         LISTS_FILLS,
         LISTS_BY_CREATION,
-        LISTS_ALL_SHARDS
+        LISTS_ALL_SHARDS,
+        TELLS_ACCOUNTS_APART
     }
 
     /** For a venue that takes no expiry and has no {@link Ability}. */
@@ -119,6 +121,16 @@ public record Guarantees(
         return listsOrders && claims.contains(Ability.LISTS_ALL_SHARDS);
     }
 
+    /** It counts only together with one of the {@link #selfTrades}. */
+    public Guarantees withAccountsApart(boolean apart) {
+        return with(Ability.TELLS_ACCOUNTS_APART, apart);
+    }
+
+    /** Whether two children trade with each other if, and only if, each has a {@link VenueOrder#account} and the two differ. */
+    public boolean tellsAccountsApart() {
+        return !selfTrades.isEmpty() && claims.contains(Ability.TELLS_ACCOUNTS_APART);
+    }
+
     private Guarantees with(Ability ability, boolean claimed) {
         Set<Ability> changed = EnumSet.of(ability);
         changed.addAll(claims);
@@ -149,6 +161,14 @@ public record Guarantees(
     /** The same for a way of handling self-trades. */
     public void require(SelfTrade selfTrade) {
         require("selfTrade", selfTrade, selfTrades.stream().sorted().toList());
+    }
+
+    /** The same for whose orders the venue keeps apart. */
+    public void require(SelfTradeScope scope) {
+        require(
+                "selfTradeScope",
+                scope,
+                tellsAccountsApart() ? List.of(SelfTradeScope.values()) : List.of(SelfTradeScope.DESK));
     }
 
     private static void require(String key, Enum<?> chosen, List<? extends Enum<?>> offered) {

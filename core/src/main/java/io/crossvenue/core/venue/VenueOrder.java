@@ -17,6 +17,8 @@ import io.crossvenue.core.order.Terms;
  *     Guarantees#expiryStepMicros}, and may have passed by the time that it arrives. An immediate child has one
  *     only under {@link Guarantees#withImmediateExpiry}.
  * @param madeMicros when the router made it, on the clock of {@code VenueAccess.clockMicros}. It bounds a search.
+ * @param account a broker's name, a slash and its customer's account, which may be any text without control characters. It
+ *     is empty for the desk's own traders. Only a call that enters the child is sure to have it.
  */
 public record VenueOrder(
         String childId,
@@ -29,7 +31,36 @@ public record VenueOrder(
         boolean postOnly,
         String fence,
         long expireMicros,
-        long madeMicros) {
+        long madeMicros,
+        String account) {
+
+    /** One of the desk's own traders'. */
+    public VenueOrder(
+            String childId,
+            String symbol,
+            Side side,
+            int price,
+            long sizeHundredths,
+            boolean immediate,
+            long lastEntryMicros,
+            boolean postOnly,
+            String fence,
+            long expireMicros,
+            long madeMicros) {
+        this(
+                childId,
+                symbol,
+                side,
+                price,
+                sizeHundredths,
+                immediate,
+                lastEntryMicros,
+                postOnly,
+                fence,
+                expireMicros,
+                madeMicros,
+                "");
+    }
 
     /** One that has no expiry, and may be of any age. */
     public VenueOrder(
@@ -46,6 +77,10 @@ public record VenueOrder(
     }
 
     public static VenueOrder of(Terms terms, Child child) {
+        return of(terms, child, "");
+    }
+
+    public static VenueOrder of(Terms terms, Child child, String account) {
         Intent intent = child.intent();
         Outcome ordered = terms.outcome();
         Outcome listed = intent.listing().outcome();
@@ -60,6 +95,7 @@ public record VenueOrder(
                 terms.options().postOnly(),
                 intent.fence(),
                 intent.expireMicros(),
-                child.createdAtMicros());
+                child.createdAtMicros(),
+                account);
     }
 }

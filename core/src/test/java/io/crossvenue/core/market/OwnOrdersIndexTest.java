@@ -54,7 +54,7 @@ class OwnOrdersIndexTest {
         assertThat(book.inTheWay(taker, price)).flatMap(OwnLevel::children).isEqualTo(inTheWay);
         assertThat(book.meets(taker, price)).isEqualTo(!inTheWay.isEmpty());
         assertThat(book.othersSize(taker.opposite(), price, 100_000_00)).isEqualTo(Sizes.of(100_000 - ownSize));
-        assertThat(fast.uncrossedReach(taker)).isEqualTo(shortOf(taker, Own::resting));
+        assertThat(fast.uncrossedReach(taker, CustomerOrders.DESK)).isEqualTo(shortOf(taker, Own::resting));
         assertThat(book.takingReach(taker))
                 .isEqualTo(shortOf(taker, own -> own.resting() && own.venue().equals("A")));
         assertThat(book.reachClearOfTakers(taker))

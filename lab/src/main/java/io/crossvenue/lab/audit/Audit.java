@@ -108,6 +108,7 @@ public final class Audit {
         ExpiryCheck expiry = new ExpiryCheck(run, options, violations);
         ClosingCheck closes = new ClosingCheck(run, violations);
         ReleaseCheck releases = new ReleaseCheck(run, options, violations);
+        AccountCheck accounts = new AccountCheck(run, violations);
         EndCheck ends = new EndCheck(run, options, violations);
         byOrder.drain(lines -> {
             Parent parent = new Parent(lines, violations);
@@ -119,6 +120,7 @@ public final class Audit {
             prices.add(parent);
             positions.add(parent);
             closes.add(parent);
+            accounts.add(parent);
             Crossings.file(parent, run, options.clockSlackMicros(), byContract);
             figures.add(parent, ends.isHeld(parent));
             if (parent.submit == null && !(parent.children.isEmpty() && parent.reports.isEmpty())) {

@@ -6,7 +6,8 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 
-/** Checks, by the venues' records, that the desk's best resting bid in a contract is always below its best offer. */
+/** Checks, by the venues' records, that the desk's best resting bid in a contract is always below its best offer.
+ * Only two different customers may cross, and only if both rest at venues that tell accounts apart. */
 final class Crossings {
     private static final Comparator<Line> BY_PRICE =
             Comparator.<Line>comparingLong(line -> line.price).thenComparing(line -> line.id);
@@ -23,9 +24,9 @@ final class Crossings {
             }
             long joined = child.restedAt + clockSlackMicros;
             if (child.restedAt != Line.NEVER && (child.done == null || child.done.t > joined)) {
-                byContract.add(step(child, Line.Kind.REST, joined));
+                byContract.add(step(run, child, Line.Kind.REST, joined));
                 if (child.done != null) {
-                    byContract.add(step(child, Line.Kind.DONE, child.done.t));
+                    byContract.add(step(run, child, Line.Kind.DONE, child.done.t));
                 }
             }
         }
@@ -43,11 +44,18 @@ final class Crossings {
                 continue;
             }
             side.add(step);
-            if (!bids.isEmpty() && !offers.isEmpty() && bids.last().price >= offers.first().price) {
-                violations.add(
-                        "desk-crossed",
-                        step.contract + " at t=" + step.t + ": the bid " + bids.last().id + " reaches the offer "
-                                + offers.first().id);
+            for (Line other : step.buy ? offers : bids.descendingSet()) {
+                Line bid = step.buy ? step : other;
+                Line offer = step.buy ? other : step;
+                if (bid.price < offer.price) {
+                    break;
+                } else if (!AccountCheck.strangers(bid.account, offer.account)) {
+                    violations.add(
+                            "desk-crossed",
+                            step.contract + " at t=" + step.t + ": the bid " + bid.id + " reaches the offer "
+                                    + offer.id);
+                    break;
+                }
             }
         }
     }
@@ -70,12 +78,13 @@ final class Crossings {
                         request.kind == Line.Kind.QUERY && request.reason.isEmpty() && request.t >= cancelledAt);
     }
 
-    private static Line step(Child child, Line.Kind kind, long t) {
+    private static Line step(RunFacts run, Child child, Line.Kind kind, long t) {
         Line step = new Line();
         step.kind = kind;
         step.t = t;
         step.id = child.order.id;
         step.contract = child.order.contract;
+        step.account = run.venue(child.order.venue).meetsAs(child.order);
         step.buy = child.order.buy;
         step.price = child.order.price;
         return step;

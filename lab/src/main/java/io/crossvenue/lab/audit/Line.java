@@ -38,8 +38,11 @@ final class Line {
     /** For a submit, the only venues that it may use, each between commas; empty for all. */
     String venues = "";
 
-    /** For a broker's submit, its customer. */
+    /** For a broker's submit, its customer. For a child, the account that its venue was told. */
     String account = "";
+
+    /** For a fill, the child that was on its other side, if that was the desk's too. */
+    String against = "";
 
     boolean buy;
     boolean ioc;
@@ -138,7 +141,8 @@ final class Line {
     @SuppressWarnings("EnumOrdinal") // The file never outlives this process.
     void writeTo(DataOutput out) throws IOException {
         out.writeByte(kind.ordinal());
-        for (String text : new String[] {venue, key, id, contract, status, reason, shard, via, venues, account}) {
+        for (String text :
+                new String[] {venue, key, id, contract, status, reason, shard, via, venues, account, against}) {
             out.writeUTF(text);
         }
         for (boolean flag : new boolean[] {buy, ioc, timed, burst, reduceOnly, lostToFill, byHand}) {
@@ -182,6 +186,7 @@ final class Line {
         line.via = text(in);
         line.venues = text(in);
         line.account = text(in);
+        line.against = text(in);
         line.buy = in.readBoolean();
         line.ioc = in.readBoolean();
         line.timed = in.readBoolean();

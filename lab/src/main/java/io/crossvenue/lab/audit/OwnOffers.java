@@ -38,7 +38,7 @@ final class OwnOffers {
     /** How much of the size a taker was sure to get before it reached one of the desk's children. */
     long sizeInFront(Miss miss) {
         long size = miss.best().size();
-        for (Resting own : bySide.getOrDefault(miss.side(), List.of())) {
+        for (Resting own : inTheWay(miss)) {
             long price = own.child.order.price;
             if (own.child.order.t < miss.until()
                     && own.until > miss.from()
@@ -47,6 +47,18 @@ final class OwnOffers {
             }
         }
         return size;
+    }
+
+    /** Another customer's child is in nobody's way, where its venue tells them apart. */
+    private List<Resting> inTheWay(Miss miss) {
+        VenueFacts venue = run.venue(miss.side().venue());
+        String customer = AccountCheck.customerOf(miss.submit());
+        List<Resting> all = bySide.getOrDefault(miss.side(), List.of());
+        return venue.accountsApart
+                ? all.stream()
+                        .filter(own -> !AccountCheck.strangers(customer, own.child.order.account))
+                        .toList()
+                : all;
     }
 
     /** A feed shows only a level's total, so all the size that has left since the child joined may have been in front. */

@@ -216,6 +216,7 @@ final class Records {
         child.contract = fields.text("contract");
         child.buy = fields.oneOf("side", SIDES).equals("buy");
         child.size = fields.size("size", 1);
+        child.account = fields.textOrEmpty("account");
         child.ioc = fields.text("timeInForce").matches("ioc|fok");
         child.began = fields.wholeOr("sent", Line.NEVER);
         child.expireAt = fields.wholeOr("expireTime", 0);
@@ -237,6 +238,7 @@ final class Records {
         trade.size = fields.size("size", 1);
         run.venue(venue).traded(trade.size);
         trade.fee = fields.money("fee");
+        trade.against = fields.textOrEmpty("against");
         return trade;
     }
 

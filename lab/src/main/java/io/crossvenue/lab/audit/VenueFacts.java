@@ -9,6 +9,8 @@ import java.util.TreeMap;
 
 /** What a venue's record says of the venue itself: what it guarantees, and when it was in trouble. */
 final class VenueFacts {
+    boolean accountsApart;
+
     /** How long a router may take to be back at work with a venue: to dial, to log on and to ask again. */
     private static final long RETURN_MICROS = 3_000_000;
 
@@ -75,7 +77,13 @@ final class VenueFacts {
         }
     }
 
+    /** The account of a child that other customers may trade with; else empty. */
+    String meetsAs(Line child) {
+        return accountsApart ? child.account : "";
+    }
+
     void state(LineFields fields) {
+        accountsApart = fields.flag("accountsApart", false);
         long t = fields.whole("t", 0);
         finality = fields.oneOf("finality", List.of("ordered", "deadline", "none"));
         String expiry = fields.oneOf("expiry", List.of("none", "exact", "seconds"));

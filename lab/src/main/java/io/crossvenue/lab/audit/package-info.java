@@ -11,7 +11,10 @@
  *       or a child differs from its parent.
  *   <li><b>{@code filled-decreased}, {@code final-changed}, {@code ahead-of-venues}:</b> A report went backwards,
  *       changed a final order's state, size, prices or fees, or showed more than had filled.
- *   <li><b>{@code desk-crossed}:</b> One of the desk's bids rested at or above one of its offers, on any venues.
+ *   <li><b>{@code desk-crossed}:</b> One of the desk's bids rested at or above one of its offers, on any venues. Two
+ *       different customers may, if both venues tell accounts apart.
+ *   <li><b>{@code wrong-account}, {@code self-trade}:</b> A child did not name its own customer, or two of the desk's children
+ *       traded with each other that were not different customers'.
  *   <li><b>{@code final-total}, {@code final-status}, {@code fill-after-final}, {@code open-child}:</b> An order's
  *       size, prices or fees disagree with the venues', or its end came while a child could still trade.
  *   <li><b>{@code fill-after-expiry}:</b> A child filled after its order's {@code expireAt} or {@code workForMs}, with

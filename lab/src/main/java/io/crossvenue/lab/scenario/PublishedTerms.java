@@ -31,6 +31,7 @@ public final class PublishedTerms {
                 config.tls() != null,
                 null,
                 JSON.convertValue(venue.selfTrade(), String.class),
+                JSON.convertValue(venue.selfTradeScope(), String.class),
                 kalshi ? "kalshi" : null,
                 null,
                 kalshi

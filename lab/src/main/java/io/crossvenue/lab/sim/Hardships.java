@@ -100,7 +100,12 @@ final class Hardships {
             case FRACTIONS -> someVenues().forEach(this::fillFractions);
             case CLOSES_AMONG_BUSTS -> bustUnderRestingOrders();
             case CLOSES_AMONG_MIXED_STEPS -> mixSteps();
-            case BROKERS -> sets.add("orders.accounts=" + base.traders() * pick(1, 2, 5, 1_000));
+            case BROKERS -> {
+                sets.add("orders.accounts=" + base.traders() * pick(1, 2, 5, 1_000));
+                if (random.nextDouble() < 0.75) {
+                    someVenues().forEach(venue -> sets.add("venues." + venue + ".selfTradeScope=account"));
+                }
+            }
             case MANY_CHILDREN -> workThinBooks();
             case CHILDREN_LEFT_TO_AN_OPERATOR -> loseChildrenForGood(anyVenue());
             case LITTLE_CASH_AND_LOST_ACKS -> someVenues().forEach(this::prefund);

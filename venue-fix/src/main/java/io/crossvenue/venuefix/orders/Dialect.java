@@ -56,11 +56,15 @@ public final class Dialect {
             String targetCompId,
             long expiryStepMicros,
             boolean expiresImmediate,
-            boolean reduces) {
+            boolean reduces,
+            boolean accountsApart) {
         List<String> taken = Stream.concat(LIST_REQUESTS.stream(), Stream.ofNullable(reduces ? REDUCE : null))
                 .toList();
         FixWriter out = beginLogon(fix, senderCompId, targetCompId).number(Tag.NO_MSG_TYPES, taken.size());
         taken.forEach(type -> out.text(Tag.REF_MSG_TYPE, type).character(Tag.MSG_DIRECTION, 'R'));
+        if (accountsApart) {
+            out.character(Tag.ACCOUNTS_APART, 'Y');
+        }
         out.character(Tag.LIST_OF_FILLS, 'Y');
         if (expiryStepMicros != 0) {
             out.number(Tag.EXPIRY_STEP, expiryStepMicros);

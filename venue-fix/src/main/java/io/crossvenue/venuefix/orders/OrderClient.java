@@ -25,6 +25,7 @@ public final class OrderClient {
     private boolean givesLists;
     private boolean listsFills;
     private boolean reduces;
+    private boolean tellsAccountsApart;
     private boolean expiresImmediate;
     private long expiryStepMicros;
 
@@ -81,6 +82,11 @@ public final class OrderClient {
         return reduces;
     }
 
+    /** Whether it said that orders of different accounts trade with each other. */
+    public boolean tellsAccountsApart() {
+        return tellsAccountsApart;
+    }
+
     /** The step of the expiries that the venue, at its logon, offered to keep. It is 0 if it takes none. */
     public long expiryStepMicros() {
         return expiryStepMicros;
@@ -123,6 +129,7 @@ public final class OrderClient {
             givesLists = Dialect.givesLists(logon);
             listsFills = logon.flag(Tag.LIST_OF_FILLS);
             reduces = Dialect.reduces(logon);
+            tellsAccountsApart = logon.flag(Tag.ACCOUNTS_APART);
             expiryStepMicros = Dialect.expiryStepMicros(logon);
             expiresImmediate = Dialect.expiresImmediate(logon);
             loggedOn = true;

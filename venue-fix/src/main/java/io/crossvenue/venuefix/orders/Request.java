@@ -14,6 +14,7 @@ public sealed interface Request {
      * @param lastEntryMicros when a {@code deadline} venue stops taking it; 0 for never
      * @param postOnly the venue rejects it if it would trade on arrival
      * @param expireMicros when the venue ends it; 0 for never
+     * @param account the customer whose it is; empty for the desk's own
      */
     record NewOrder(
             String id,
@@ -24,11 +25,26 @@ public sealed interface Request {
             boolean immediate,
             long lastEntryMicros,
             boolean postOnly,
-            long expireMicros)
+            long expireMicros,
+            String account)
             implements Request {
+        /** One of the desk's own. */
+        public NewOrder(
+                String id,
+                String symbol,
+                boolean buy,
+                int price,
+                long size,
+                boolean immediate,
+                long lastEntryMicros,
+                boolean postOnly,
+                long expireMicros) {
+            this(id, symbol, buy, price, size, immediate, lastEntryMicros, postOnly, expireMicros, "");
+        }
+
         public NewOrder(
                 String id, String symbol, boolean buy, int price, long size, boolean immediate, long lastEntryMicros) {
-            this(id, symbol, buy, price, size, immediate, lastEntryMicros, false, 0);
+            this(id, symbol, buy, price, size, immediate, lastEntryMicros, false, 0, "");
         }
     }
 

@@ -30,6 +30,9 @@ public final class RequestCodec {
             if (order.expireMicros() != 0) {
                 out.micros(Tag.EXPIRE_TIME, order.expireMicros());
             }
+            if (!order.account().isEmpty()) {
+                out.text(Tag.ACCOUNT, order.account());
+            }
             if (order.postOnly()) {
                 out.character(Tag.EXEC_INST, PARTICIPATE_DONT_INITIATE);
             }
@@ -101,7 +104,8 @@ public final class RequestCodec {
                 in.has(Tag.EXEC_INST) && in.character(Tag.EXEC_INST) == PARTICIPATE_DONT_INITIATE,
                 expires || (in.character(Tag.TIME_IN_FORCE) == IMMEDIATE && in.has(Tag.EXPIRE_TIME))
                         ? in.micros(Tag.EXPIRE_TIME)
-                        : 0);
+                        : 0,
+                in.has(Tag.ACCOUNT) ? in.text(Tag.ACCOUNT) : "");
     }
 
     private static boolean buy(FixFields in) {

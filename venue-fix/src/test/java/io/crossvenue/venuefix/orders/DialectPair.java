@@ -84,7 +84,7 @@ final class DialectPair implements OrderClient.Listener {
         @Override
         public void logon(FixFields logon) {
             if (offersLists) {
-                Dialect.answerLogon(venueEnd, "alder", "S0", 0, false, false);
+                Dialect.answerLogon(venueEnd, "alder", "S0", 0, false, false, false);
             } else {
                 Dialect.sendLogon(venueEnd, "alder", "S0", null);
             }

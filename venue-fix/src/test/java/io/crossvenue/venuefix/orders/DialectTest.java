@@ -27,6 +27,7 @@ class DialectTest {
     private static final List<Request> REQUESTS = List.of(
             new Request.NewOrder("A-1", "C0", true, 5000, 60_00, true, AT),
             new Request.NewOrder("A-2", "Zürich=rain", false, 9999, 1_000_000_000, false, 0),
+            new Request.NewOrder("A-5", "C0", true, 5000, 60_00, true, 0, false, 0, "acme/Zoë 1=2"),
             new Request.Cancel("A-1", "C0", false),
             new Request.Query("A-1", "C0", true, Long.MAX_VALUE),
             new Request.Query("A-1", "C0", true, 7, 1_024),

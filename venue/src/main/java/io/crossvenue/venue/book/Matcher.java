@@ -4,6 +4,7 @@ import io.crossvenue.venue.child.VenueChild;
 import io.crossvenue.venue.runtime.VenueClock;
 import io.crossvenue.venuefix.orders.Request;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Price-time matching. Every trade is at the resting order's price, and only the desk's trades are reported. */
 public final class Matcher {
@@ -26,10 +27,12 @@ public final class Matcher {
      * Trades a child as far as it goes.
      *
      * @param realShare how much of other firms' size, on each level that it gets to, is really there
-     * @param makeWay is given each of the desk's own orders that it reaches, and says whether it has removed it
+     * @param mayTrade says of each of the desk's own orders that it reaches whether the two trade
+     * @param makeWay is given each of the others, and says whether it has removed it
      * @return whether it stopped at one of the desk's own orders
      */
-    public boolean take(VenueChild taker, double realShare, Predicate<VenueChild> makeWay) {
+    public boolean take(
+            VenueChild taker, double realShare, Predicate<VenueChild> mayTrade, Predicate<VenueChild> makeWay) {
         Request.NewOrder order = taker.order();
         int contract = taker.contract();
         BookSide side = books.side(contract, !order.buy());
@@ -43,7 +46,15 @@ public final class Matcher {
                 others.lost(contract, !order.buy(), price, side.others(0) - real);
                 side.setOthers(price, real);
             } else if (side.frontChild() != null) {
-                if (!expired.test(side.frontChild()) && !makeWay.test(side.frontChild())) {
+                VenueChild maker = side.frontChild();
+                if (expired.test(maker)) {
+                    continue;
+                } else if (mayTrade.test(maker)) {
+                    long size = Math.min(taker.history().left(), side.frontSize());
+                    side.takeFront(size);
+                    desk.filled(taker, price, size, false, maker);
+                    desk.filled(maker, price, size, true, taker);
+                } else if (!makeWay.test(maker)) {
                     return true;
                 }
             } else {
@@ -51,7 +62,7 @@ public final class Matcher {
                         Math.min(Math.min(taker.history().left(), side.frontSize()), others.nextOrderSize(contract));
                 side.takeFront(size);
                 others.lost(contract, !order.buy(), price, size);
-                desk.filled(taker, price, size, false);
+                desk.filled(taker, price, size, false, null);
             }
         }
         return false;
@@ -81,7 +92,7 @@ public final class Matcher {
             if (maker == null) {
                 others.lost(contract, !buy, price, traded);
             } else {
-                desk.filled(maker, price, traded, true);
+                desk.filled(maker, price, traded, true, null);
             }
         }
         return left;
@@ -89,7 +100,8 @@ public final class Matcher {
 
     /** Hears of the desk's fills, and must add each to its child's history. */
     public interface Desk {
-        void filled(VenueChild child, int price, long size, boolean maker);
+        /** @param against the other side, if that is the desk's too */
+        void filled(VenueChild child, int price, long size, boolean maker, @Nullable VenueChild against);
     }
 
     /** The firms behind the rest of the book. */

@@ -42,6 +42,7 @@ public record VenueSettings(
         double clockOffsetMs,
         Faults faults,
         SelfTrade selfTrade,
+        SelfTradeScope selfTradeScope,
         Map<String, ListingSettings> listings,
         double feedEveryMs,
         Expiry expiry,
@@ -64,6 +65,7 @@ public record VenueSettings(
         secondLogon = Objects.requireNonNullElse(secondLogon, SecondLogon.REPLACES);
         faults = Objects.requireNonNullElse(faults, Faults.NONE);
         selfTrade = Objects.requireNonNullElse(selfTrade, SelfTrade.CANCEL_NEW);
+        selfTradeScope = Objects.requireNonNullElse(selfTradeScope, SelfTradeScope.DESK);
         listings = Objects.requireNonNullElse(listings, Map.of());
         expiry = Objects.requireNonNullElse(expiry, Expiry.NONE);
         sizeStep = Objects.requireNonNullElse(sizeStep, BigDecimal.ONE);
@@ -76,6 +78,7 @@ public record VenueSettings(
             sizeStep = new BigDecimal("0.01");
             fee = new Fee(fee.taker(), fee.maker(), new BigDecimal("0.0001"), Fee.Rounding.CASH);
             selfTrade = SelfTrade.CANCEL_NEW;
+            selfTradeScope = SelfTradeScope.DESK;
             expiry = Expiry.SECONDS;
             reduces = false;
             cancelOnDisconnect = false;
@@ -120,6 +123,7 @@ public record VenueSettings(
                 clockOffsetMs,
                 faults,
                 SelfTrade.CANCEL_NEW,
+                SelfTradeScope.DESK,
                 Map.of(),
                 0,
                 Expiry.NONE,
@@ -154,6 +158,7 @@ public record VenueSettings(
                 clockOffsetMs,
                 faults,
                 selfTrade,
+                selfTradeScope,
                 listings,
                 feedEveryMs,
                 expiry,
@@ -217,6 +222,15 @@ public record VenueSettings(
         REPLACES,
         @JsonProperty("refused")
         REFUSED
+    }
+
+    /** Which of the desk's orders are kept from trading with each other. */
+    public enum SelfTradeScope {
+        @JsonProperty("desk")
+        DESK,
+        /** All but two that name different accounts. */
+        @JsonProperty("account")
+        ACCOUNT
     }
 
     /** Which of the desk's orders is cancelled when one reaches another. */

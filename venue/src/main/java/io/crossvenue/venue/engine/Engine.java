@@ -155,7 +155,7 @@ public final class Engine {
         child.history().enter(context.clock().now());
         arrivalReports = new ArrayList<>();
         arrivalReports.add(report(child, State.WORKING, null, Reason.NONE));
-        if (matcher.take(child, realShare, this::makeWay)) {
+        if (matcher.take(child, realShare, resting -> strangers(child, resting), this::makeWay)) {
             context.host().count(VenueBranch.SELF_TRADE);
             arrivalReports.add(end(child, State.CANCELLED, Reason.SELF_TRADE));
         } else if (child.history().left() > 0 && (child.order().immediate() || expiries.due(child))) {
@@ -306,6 +306,14 @@ public final class Engine {
         };
     }
 
+    private boolean strangers(VenueChild one, VenueChild other) {
+        String account = one.order().account();
+        return context.settings().selfTradeScope() == VenueSettings.SelfTradeScope.ACCOUNT
+                && !account.isEmpty()
+                && !other.order().account().isEmpty()
+                && !account.equals(other.order().account());
+    }
+
     /** Returns whether a resting child that another of the desk's has reached is now out of its way. */
     private boolean makeWay(VenueChild resting) {
         if (context.settings().selfTrade() == VenueSettings.SelfTrade.CANCEL_NEW) {
@@ -329,7 +337,7 @@ public final class Engine {
         unasked.accept(resting, withdraw(resting, Reason.EXPIRED));
     }
 
-    private void filled(VenueChild child, int price, long size, boolean maker) {
+    private void filled(VenueChild child, int price, long size, boolean maker, @Nullable VenueChild against) {
         long feeMicros = books.listings()
                 .of(child.contract())
                 .chargeMicros(
@@ -342,7 +350,7 @@ public final class Engine {
         child.history().add(fill);
         finished.traded(child, fill);
         account.book(child.contract(), child.order().buy(), fill);
-        recorder.fill(child, fill);
+        recorder.fill(child, fill, against);
         corrector.filled(child, fill);
         if (child.history().left() == 0) {
             finish(child, State.FILLED, Reason.NONE, fill.atMicros());

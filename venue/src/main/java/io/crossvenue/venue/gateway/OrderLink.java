@@ -59,7 +59,8 @@ final class OrderLink implements FixConnection.Listener {
                                 joined.name,
                                 context.settings().expiry().stepMicros(),
                                 context.settings().expiry() == VenueSettings.Expiry.EXACT,
-                                context.settings().reduces());
+                                context.settings().reduces(),
+                                context.settings().selfTradeScope() == VenueSettings.SelfTradeScope.ACCOUNT);
                         answered = true;
                     }));
         }

@@ -164,7 +164,8 @@ public final class RecordReplay {
                 text(line, "timeInForce").equals("ioc"),
                 0,
                 false,
-                line.path("expireTime").asLong());
+                line.path("expireTime").asLong(),
+                line.path("account").asText());
         lastArrival = line.required("arrival").asLong();
         VenueChild child = new VenueChild(
                 lastArrival, text(line, "session"), VenueChild.NO_CONNECTION, order, context.contract(order.symbol()));

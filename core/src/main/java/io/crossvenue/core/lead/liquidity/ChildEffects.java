@@ -5,6 +5,7 @@ import io.crossvenue.core.market.Book;
 import io.crossvenue.core.market.ClaimSweep;
 import io.crossvenue.core.market.Moment;
 import io.crossvenue.core.market.OwnBook;
+import io.crossvenue.core.market.OwnOrders;
 import io.crossvenue.core.market.OwnOrders.Own;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
@@ -22,8 +23,9 @@ public final class ChildEffects {
     }
 
     public void proposed(Order order, Child child) {
-        OwnBook book = willChange(order, child);
+        OwnBook desks = liquidity.strangers.meetAt(order, child.venue()) ? null : willChange(order, child);
         liquidity.opened(order, child);
+        OwnBook book = desks == null ? bookOf(order, child) : desks;
         liquidity.costs.proposed(order, child);
         Book listed = child.intent().resting() ? liquidity.bookOf(order, child) : null;
         if (listed != null) {
@@ -91,7 +93,7 @@ public final class ChildEffects {
         if (listed == null) {
             return;
         }
-        OwnBook book = liquidity.own(listed);
+        OwnBook book = liquidity.own(order.key().contract()).holding(after.id(), after.venue());
         Own ours = Liquidity.ownChild(order, after);
         if (book.has(ours)) {
             book.accountedFor(ours, after.intent().expireMicros(), when.venueMicros());
@@ -205,6 +207,10 @@ public final class ChildEffects {
             // After a reduction that was never confirmed, the venue may have had less.
             boolean sizeKnown = child.intent().leastSize() == child.intent().size();
             markLeft(book, ours, size, when, sizeKnown);
+            if (child.state() != ChildState.FILLED && isOfCustomer(order, child)) {
+                // Takers should not go for it either. What has filled may be hidden already, as a taker's claim.
+                markLeft(liquidity.own(order.key().contract()).on(child.venue()), ours, size, when, sizeKnown);
+            }
             if (size > 0 || child.filled() > 0) {
                 book.joinedBy(ours, when);
             }
@@ -249,11 +255,15 @@ public final class ChildEffects {
     private OwnBook willChange(Order order, Child child) {
         OwnBook book = bookOf(order, child);
         Book listed = child.intent().resting() ? liquidity.bookOf(order, child) : null;
-        if (listed != null) {
+        if (listed != null && !isOfCustomer(order, child)) {
             Own ours = Liquidity.ownChild(order, child);
             book.willChange(listed, ours.side().opposite(), ours.price());
         }
         return book;
+    }
+
+    private boolean isOfCustomer(Order order, Child child) {
+        return liquidity.own(order.key().contract()).isOfCustomer(child.id());
     }
 
     private static String leaving(Child child) {
@@ -266,7 +276,9 @@ public final class ChildEffects {
 
     /** Claims are otherwise dropped only when an order could take from the book, which may be never. */
     private OwnBook bookOf(Order order, Child child) {
-        OwnBook book = liquidity.own(order.key().contract()).on(child.venue());
+        OwnOrders contract = liquidity.own(order.key().contract());
+        OwnBook book =
+                child.intent().resting() ? contract.holding(child.id(), child.venue()) : contract.on(child.venue());
         book.expireClaims(liquidity.feed(child.venue()));
         return book;
     }

@@ -126,7 +126,8 @@ final class ContractStops implements Book.BestWatcher {
             if (ladder.depth() == 0
                     || taker.cost(ladder.price(0)) >= nearest
                     || book.halted()
-                    || context.liquidity.own(book).meets(taker, ladder.price(0))) {
+                    || context.liquidity.own(book).meets(taker, ladder.price(0))
+                    || context.liquidity.own(book).contract().restingSize(book.venue(), maker, ladder.price(0)) > 0) {
                 lookSoon(GATHER_NS);
             }
         });

@@ -3,6 +3,7 @@ package io.crossvenue.core.lead.release;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.lead.liquidity.Liquidity;
 import io.crossvenue.core.market.Book;
+import io.crossvenue.core.market.CustomerOrders;
 import io.crossvenue.core.market.Ladder;
 import io.crossvenue.core.market.OwnBook;
 import io.crossvenue.core.order.Side;
@@ -53,14 +54,21 @@ final class TriggerPrice {
                 possible = NO_PRICE; // The rest of the batch may put the level back.
             }
             OwnBook ours = liquidity.current(book);
+            CustomerOrders customers = ours.contract().customers();
+            OwnBook theirs = customers == null ? null : customers.on(book.venue());
+            if (theirs != null) {
+                theirs.expireClaims(book.feed());
+            }
             for (int rank = 0; rank < ladder.depth() && taker.cost(ladder.price(rank)) < sure; rank++) {
                 int price = ladder.price(rank);
                 long shown = ladder.size(rank);
-                if (shown != ours.restingSize(taker.opposite(), price)
-                        || ours.freeSizeAtMost(taker, price, shown) > 0) {
+                long atMost = theirs == null ? shown : theirs.freeSizeAtMost(taker, price, shown);
+                long atLeast = theirs == null ? shown : theirs.freeSize(taker, price, shown);
+                if (shown != ours.contract().restingSize(book.venue(), taker.opposite(), price)
+                        || ours.freeSizeAtMost(taker, price, atMost) > 0) {
                     possible = Math.min(possible, taker.cost(price));
                 }
-                if (ours.unclaimed(taker, price, ours.othersSize(taker.opposite(), price, shown)) > 0) {
+                if (ours.unclaimed(taker, price, ours.othersSize(taker.opposite(), price, atLeast)) > 0) {
                     sure = taker.cost(price);
                 }
             }

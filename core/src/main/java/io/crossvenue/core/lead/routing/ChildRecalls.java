@@ -201,7 +201,7 @@ public record ChildRecalls(
         long ageMicros = Math.abs(proposals.atMicros() - child.createdAtMicros());
         long dwellMicros = Math.min(DWELL_MICROS_MAX, DWELL_MICROS * (1 + ownDoing / CHILDREN_PER_DWELL));
         if (price == RestingPlacement.Price.BEHIND_DESK) {
-            heldBack.add(order);
+            heldBack.add(order, child.venue());
         } else if (price == RestingPlacement.Price.HELD_BACK) {
             scheduler.later(order, work, HeldBackOrders.LOOK_NS);
         } else if (amended) {

@@ -3,6 +3,7 @@ package io.crossvenue.core.lead.routing;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.lead.jobs.PacedJobs;
 import io.crossvenue.core.lead.liquidity.Liquidity;
+import io.crossvenue.core.market.CustomerOrders;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Side;
 import java.util.Comparator;
@@ -22,7 +23,7 @@ public final class HeldBackOrders {
     private final Map<Queue, NavigableSet<Sleeper>> queues = new HashMap<>();
     private final Map<Long, Sleeper> byOrder = new HashMap<>();
 
-    private record Queue(String contract, Side side) {}
+    private record Queue(String contract, Side side, String party) {}
 
     /** @param reach how far its side could rest when the order was last looked at, as a cost */
     private record Sleeper(Queue queue, long reach, long order) {}
@@ -33,9 +34,14 @@ public final class HeldBackOrders {
         this.jobs = jobs;
     }
 
-    void add(Order order) {
+    /** @param venue where it rests */
+    void add(Order order, String venue) {
         remove(order);
-        Queue queue = new Queue(order.key().contract(), order.terms().yesSide());
+        Side side = order.terms().yesSide();
+        String party = liquidity.strangers.partyAt(liquidity.strangers.party(order), venue);
+        CustomerOrders customers = liquidity.own(order.key().contract()).customers();
+        Queue queue = new Queue(
+                order.key().contract(), side, customers == null ? party : customers.partyLike(party, side.opposite()));
         Sleeper sleeper = new Sleeper(queue, reach(queue), order.number());
         byOrder.put(order.number(), sleeper);
         queues.computeIfAbsent(queue, this::open).add(sleeper);
@@ -77,6 +83,6 @@ public final class HeldBackOrders {
     }
 
     private long reach(Queue queue) {
-        return queue.side.cost(liquidity.own(queue.contract).uncrossedReach(queue.side));
+        return queue.side.cost(liquidity.own(queue.contract).uncrossedReach(queue.side, queue.party));
     }
 }

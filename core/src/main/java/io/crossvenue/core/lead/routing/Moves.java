@@ -268,6 +268,8 @@ public record Moves(
                             child,
                             liquidity
                                     .current(book)
+                                    .contract()
+                                    .holding(child.id(), child.venue())
                                     .mostShownOf(own, book.side(own.side()).sizeAt(own.price())),
                             book.feed().caughtUpMicros())
                     : gateway.likelyLeft(child, Long.MAX_VALUE, 0);
@@ -285,7 +287,11 @@ public record Moves(
         Predicate<Book> usable = book -> children.stream().noneMatch(child -> reaches(order, child, book))
                 && scheduler.usable(order, work, book)
                 && offers.counts(taker, book);
-        List<Offer> offered = colleagues.choose(taker, usable, false).offers();
+        List<Offer> offered = liquidity.lookAs(
+                taker.trader(),
+                taker.contract(),
+                taker.terms(),
+                () -> colleagues.choose(taker, usable, false).offers());
         return Planner.split(offered, order.terms().side(), size);
     }
 

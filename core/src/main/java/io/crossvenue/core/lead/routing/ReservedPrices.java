@@ -54,7 +54,7 @@ public final class ReservedPrices {
             }
             Own left = Liquidity.ownChild(order, child);
             work.reserved = new Own(order.number(), order.id(), OwnOrders.RESERVED, left.side(), left.price(), true);
-            liquidity.own(order.key().contract()).add(work.reserved);
+            liquidity.add(order, child.venue(), work.reserved, 0);
         }
         work.reservedVenue = child.venue();
         work.leftNs = time.nowNs();
@@ -157,7 +157,8 @@ public final class ReservedPrices {
 
     private boolean takerInTheWay(Order order, String venue, Own place) {
         Side side = place.side();
+        String party = liquidity.strangers.partyAt(liquidity.strangers.party(order), venue);
         return side.cost(place.price())
-                > side.cost(liquidity.own(order.key().contract()).on(venue).reachClearOfTakers(side));
+                > side.cost(liquidity.own(order.key().contract()).reachClearOfTakers(venue, side, party));
     }
 }

@@ -4,8 +4,9 @@ import io.crossvenue.core.desk.WorstFill;
 import io.crossvenue.core.gateway.Availability;
 import io.crossvenue.core.lead.liquidity.Liquidity;
 import io.crossvenue.core.market.Book;
+import io.crossvenue.core.market.CustomerOrders;
 import io.crossvenue.core.market.Ladder;
-import io.crossvenue.core.market.OwnBook;
+import io.crossvenue.core.market.OwnOrders;
 import io.crossvenue.core.market.OwnOrders.Own;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.money.Sizes;
@@ -27,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 public final class RestingPlacement {
     /** The desk's takers must get past a resting child. A venue where that is already so is worth this much more. */
     private static final long ALREADY_BLOCKED_MICROS = 30_000;
+
+    /** A customer rests where other customers can reach it, if it can rest there at all. */
+    private static final long MEETS_STRANGERS_MICROS = 10_000_000;
 
     private static final int CENT = Dollars.ONE / 100;
 
@@ -54,25 +58,28 @@ public final class RestingPlacement {
      * size with its fraction of a contract, the whole contracts rest and the fraction waits.
      */
     public @Nullable Place place(Order order, long size, Predicate<Book> usable) {
-        return place(order.key().contract(), order.terms(), size, usable);
+        return place(order.key().contract(), order.terms(), liquidity.strangers.party(order), size, usable);
     }
 
     @Nullable
-    Place place(String contract, Terms terms, long size, Predicate<Book> usable) {
+    Place place(String contract, Terms terms, String party, long size, Predicate<Book> usable) {
         Place best = null;
         long bestLead = Long.MIN_VALUE;
         for (Book book : liquidity.books(contract, terms)) {
+            String there = liquidity.strangers.partyAt(party, book.venue());
             int price = usable.test(book) && size >= liquidity.rules(book).minRestingSize()
-                    ? boldestPrice(terms, book, size)
+                    ? boldestPrice(terms, there, book, size)
                     : 0;
-            long lead = price == 0 ? Long.MIN_VALUE : leadMicros(terms, book, price);
+            long lead = price == 0
+                    ? Long.MIN_VALUE
+                    : leadMicros(terms, book, price) + (there.equals(CustomerOrders.DESK) ? 0 : MEETS_STRANGERS_MICROS);
             if (lead > bestLead) {
                 best = new Place(book, price, size);
                 bestLead = lead;
             }
         }
         return best == null && size > Sizes.ONE && !Sizes.isWhole(size)
-                ? place(contract, terms, Sizes.roundDown(size, Sizes.ONE), usable)
+                ? place(contract, terms, party, Sizes.roundDown(size, Sizes.ONE), usable)
                 : best;
     }
 
@@ -142,11 +149,12 @@ public final class RestingPlacement {
         if (atLimit == 0 || terms.side().cost(atLimit) <= now) {
             return Price.AT_LIMIT;
         }
-        int uncrossed = liquidity.own(book.contract()).uncrossedReach(terms.yesSide());
+        String party = liquidity.strangers.partyAt(liquidity.strangers.party(order), book.venue());
+        int uncrossed = liquidity.own(book.contract()).uncrossedReach(terms.yesSide(), party);
         if (!worthAMove(terms.side(), now, liquidity.boldestPrice(terms, book, uncrossed, true, size), atLimit)) {
             return Price.BEHIND_DESK;
         }
-        return worthAMove(terms.side(), now, boldestPrice(terms, book, size), atLimit)
+        return worthAMove(terms.side(), now, boldestPrice(terms, party, book, size), atLimit)
                         && usable.test(book)
                         && child.atRisk() + order.free()
                                 >= liquidity.rules(book).minRestingSize()
@@ -181,10 +189,12 @@ public final class RestingPlacement {
         return price != 0 && (price == atLimit || side.cost(price) - nowCost >= CENT);
     }
 
-    private int boldestPrice(Terms terms, Book book, long size) {
+    private int boldestPrice(Terms terms, String party, Book book, long size) {
         Side side = terms.yesSide();
-        OwnBook own = liquidity.own(book);
-        long reach = Math.min(side.cost(own.contract().uncrossedReach(side)), side.cost(own.reachClearOfTakers(side)));
+        OwnOrders own = liquidity.own(book).contract();
+        long reach = Math.min(
+                side.cost(own.uncrossedReach(side, party)),
+                side.cost(own.reachClearOfTakers(book.venue(), side, party)));
         if (terms.options().postOnly()) {
             // Short of every venue's other side, since a price through another venue's is a gift to whoever sees both.
             reach = Math.min(reach, liquidity.shortOfMarket(book.contract(), side, other -> true));

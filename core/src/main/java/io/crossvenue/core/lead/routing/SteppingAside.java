@@ -62,7 +62,9 @@ final class SteppingAside {
                 events.accept(RoutingEvent.STEPPED_ASIDE);
 
                 OwnLevel level = liquidity.own(recall.book()).restingAt(child.side(), child.price());
-                Objects.requireNonNull(level).keep(null);
+                if (level != null) { // A customer's child is in that book only during a plan.
+                    level.keep(null);
+                }
                 proposals.propose(new OrderEdit.RaiseChildCap(
                         child.order(), child.id() + " steps aside for another of the desk's orders"));
             }
