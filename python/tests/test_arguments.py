@@ -72,6 +72,16 @@ def test_the_terms_of_a_worked_order_have_the_apis_names() -> None:
     assert [cluster.last_order[name] for name in ("stopPrice", "displaySize", "sliceMs")] == ["0.45", 10, 1000]
 
 
+def test_an_order_in_dollars_has_an_amount_and_no_size() -> None:
+    cluster = Cluster(1)
+
+    async def bot(client: Client) -> None:
+        await client.submit("A", "buy", None, "0.6", amount=20.1)
+
+    play(cluster, bot)
+    assert (cluster.last_order["amount"], cluster.last_order.get("size")) == ("20.1", None)
+
+
 def test_a_standing_order_takes_floats_and_leaves_no_old_bid_after_a_bad_number() -> None:
     desk: Any = ShakyDesk(random.Random(1), failing=0)
     bid: Any = StandingOrder(desk, "A", "buy")

@@ -28,6 +28,7 @@ class Options(TypedDict, total=False):
 
     outcome: Outcome
     account: str
+    amount: Price
     lease: str
     post_only: bool
     reduce_only: bool
@@ -103,7 +104,7 @@ class Client:
         self,
         contract: str,
         side: Side,
-        size: Size,
+        size: Size | None,
         limit: Price,
         time_in_force: TimeInForce = "ioc",
         *,
@@ -111,10 +112,15 @@ class Client:
         enter_within: float = 5,
         **options: Unpack[Options],
     ) -> Order:
-        """Returns once the order is saved. It enters at most once, and not after `enter_within` seconds."""
+        """Returns once the order is saved. It enters at most once, and not after `enter_within` seconds.
+
+        For an order in dollars, give None as the size, and `amount`.
+        """
         enter_within = arguments.seconds("enter_within", enter_within)
         if options.get("pay_for_speed") is not None:
             options["pay_for_speed"] = arguments.price("pay_for_speed", options["pay_for_speed"])
+        if options.get("amount") is not None:
+            options["amount"] = arguments.price("amount", options["amount"])
         if options.get("stop_price") is not None:
             options["stop_price"] = arguments.price("stop_price", options["stop_price"])
         if options.get("display_size") is not None:
@@ -125,7 +131,7 @@ class Client:
             "clientOrderId": name,
             "contract": contract,
             "side": side,
-            "size": arguments.number("size", size),
+            "size": None if size is None and "amount" in options else arguments.number("size", size),
             "limit": arguments.price("limit", limit),
             "timeInForce": time_in_force,
             "enterBy": decided + timedelta(seconds=enter_within),

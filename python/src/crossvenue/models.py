@@ -70,6 +70,11 @@ class Order:
         return self.status in ("filled", "cancelled", "expired", "unknown")
 
     @property
+    def spent(self) -> Decimal | None:
+        """For an order in dollars, what it has bought cost this, with fees."""
+        return Decimal(self.raw["spent"]) if "spent" in self.raw else None
+
+    @property
     def released(self) -> Decimal:
         """How much of its size may trade so far. That is all of it, unless it is sliced or a stop that waits."""
         return Decimal(self.raw.get("released", self.size))

@@ -13,6 +13,7 @@ const FIELDS = {
   amendId: "the amendment's id",
   expireAt: "the expiry",
   enterBy: "the time for entering it",
+  amount: "The amount",
   workForMs: "Work for",
   payForSpeed: "Pay for speed",
   stopPrice: "Stop price",

@@ -8,7 +8,8 @@
  * @property {string} contract
  * @property {string} side
  * @property {string} outcome
- * @property {number} size
+ * @property {number} [size] it is left out of a request that has an amount
+ * @property {string} [amount] dollars to spend
  * @property {string} limit
  * @property {string} timeInForce
  * @property {string} [expireAt]

@@ -3,6 +3,7 @@
 import { micros, UNIT_MS } from "../ui/format.js";
 
 const SIZE = /^(\d{1,15}|[1-9]\d{0,2}(,\d{3}){1,4})(\.\d{1,2})?$/;
+const AMOUNT = /^\$(\d{1,8}(?:\.\d{1,2})?)$/;
 const LIMIT = /^0?\.\d{1,4}$/;
 const DURATION = /^(\d{1,6}(?:\.\d{1,3})?) ?(ms|s|min|m|h|d)$/;
 const WORK_FOR_MS_MAX = 600_000;
@@ -10,7 +11,7 @@ const SLICE_MS_MIN = 1000;
 /** @type {Record<string, RegExp>} by side */
 const ANY_PRICE = { buy: /^1(\.0{1,4})?$/, sell: /^0(\.0{1,4})?$/ };
 
-export const SIZE_RULE = "Size is a whole number of contracts, or has up to two decimals where a venue trades fractions.";
+export const SIZE_RULE = "Size is a whole number of contracts, or has up to two decimals where a venue trades fractions. An IOC buy may give dollars: $20.";
 export const RUN_ON_RULE = "Size is a whole number unless you type the limit too, since decimals may be a limit that missed its field.";
 export const LIMIT_RULE = "Limit is in dollars, with up to four decimals: 0.53. For any price, buy at 1 or sell at 0.";
 export const LIFE_RULE = "Expires after is a time with its unit: 90 s, 2.5 min, 8 h or 3 d.";
@@ -67,6 +68,9 @@ export const holdsAName = (text) => /^\p{L}|\p{L}./u.test(text.trim());
 
 /** Contracts with up to two decimals, with or without thousands separators; else 0. @param {string} text */
 export const parseSize = (text) => (SIZE.test(text.trim()) ? Number(text.replaceAll(",", "")) : 0);
+
+/** Dollars that were typed as $20; else "". @param {string} text */
+export const parseAmount = (text) => (Number(AMOUNT.exec(text.trim())?.[1]) > 0 ? text.trim().slice(1) : "");
 
 /** A price between 0 and 1, or 1 for a buy, or 0 for a sell; else "". @param {string} text @param {string} side */
 export function parseLimit(text, side) {

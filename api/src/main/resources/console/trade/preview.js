@@ -67,7 +67,7 @@ async function fateOfRest({ contract, timeInForce, workForMs, venues }) {
 }
 
 /** A reduce-only order trades no more than its venues hold. @param {Terms} terms */
-async function mostTraded({ contract, side, outcome, size, reduceOnly, venues }) {
+async function mostTraded({ contract, side, outcome, size = 0, reduceOnly, venues }) {
   if (!reduceOnly) return { size, note: "" };
   const [{ byVenue = {}, openBuy = 0, openSell = 0 } = {}] = (await get("/v1/positions", { contract })).positions;
   const sellsYes = (side === "sell") === (outcome === "yes");
@@ -91,7 +91,7 @@ function describe(quote, terms, fateOf, most) {
     const at = quote.restsAt ? `, at ${price(quote.restsAt)}` : "";
     return [tag("p.empty", `A post-only order takes nothing. It would ${fateOf(most.size)}${at}. ${most.note}`)];
   }
-  const left = Math.round(100 * (most.size - quote.filled)) / 100;
+  const left = terms.amount ? 0 : Math.round(100 * (most.size - quote.filled)) / 100;
   const shown = Math.min(left, terms.displaySize ?? left);
   const fate = fateOf(shown) + (shown < left ? `, ${count(shown)} at a time` : "");
   const passedOver = tag("p.faint", passedOverSentence(quote));
@@ -105,7 +105,8 @@ function describe(quote, terms, fateOf, most) {
       [terms.side === "buy" ? "You pay" : "You get", money(quote.total)],
     ]),
     tag("p", savingSentence(quote, "Saves", "Costs"), left > 0 && ` The other ${count(left)} would ${fate}.`, ` ${most.note}`),
-    splitBar(quote.children, terms.size),
+    terms.amount && quote.reason ? tag("p", `The rest of the amount would not be spent. ${shortfallSentence(quote)}`) : "",
+    splitBar(quote.children, terms.size ?? quote.filled),
     table(COLUMNS, quote.children),
     passedOver,
   ];

@@ -52,7 +52,7 @@ export function startSubmission(ticket, orders, listener) {
       // Any price does not, since the next size that is typed may be another order's.
       const limit = isAnyPrice(request.limit) ? "" : request.limit;
       if (ticket.edits === editsWhenSent)
-        ticket.set({ size: String(request.size), limit, clientOrderId: request.clientOrderId });
+        ticket.set({ size: request.amount ? `$${request.amount}` : String(request.size), limit, clientOrderId: request.clientOrderId });
       report(request, "bad", `${error.neverEntered ? "" : "Refused: "}${error.message}.`);
     }
   }

@@ -3,7 +3,7 @@ import { routers } from "../net/routers.js";
 import { byId, element, fill, formById, say, tag } from "../ui/dom.js";
 import { capitalised, exactDuration } from "../ui/format.js";
 import { venueLabel, venueNames } from "../ui/venues.js";
-import { LIMIT_RULE, parseDuration, parseLimit, parseSize, SIZE_RULE, speedMistake, timeMistake, workingTerms } from "./figures.js";
+import { LIMIT_RULE, parseAmount, parseDuration, parseLimit, parseSize, SIZE_RULE, speedMistake, timeMistake, workingTerms } from "./figures.js";
 import { optionsText, termsText } from "./words.js";
 
 /** @type {import("../net/types.js").Contract} */
@@ -118,8 +118,8 @@ export class Ticket extends EventTarget {
   terms() {
     const [side, outcome, timeInForce] = ["side", "outcome", "timeInForce"].map((name) => this.value(name));
     if (!this.contract.name || this.lack()) return null;
-    const size = parseSize(this.value("size"));
-    const terms = { contract: this.contract.name, side, outcome, size, limit: this.limit(), timeInForce };
+    const wanted = this.#amount() ? { amount: this.#amount() } : { size: parseSize(this.value("size")) };
+    const terms = { contract: this.contract.name, side, outcome, ...wanted, limit: this.limit(), timeInForce };
     const expiry = () => new Date(routers.now() + parseDuration(this.value("life"))).toISOString();
     return { ...terms, ...(timeInForce === "gtd" && { expireAt: expiry() }), ...this.#options() };
   }
@@ -130,7 +130,7 @@ export class Ticket extends EventTarget {
 
   /** The first field that is empty or wrong. @returns {{field: string, rule: string} | null} */
   lack() {
-    if (!parseSize(this.value("size"))) return { field: "size", rule: SIZE_RULE };
+    if (!parseSize(this.value("size")) && !this.#amount()) return { field: "size", rule: SIZE_RULE };
     // A limit whose Tab was missed runs on from the size, and reads as its decimals.
     if (!this.limit() && this.hasFraction()) return { field: "size", rule: "The size has decimals, and there is no limit. Type both." };
     if (!this.limit()) return { field: "limit", rule: LIMIT_RULE };
@@ -142,9 +142,14 @@ export class Ticket extends EventTarget {
 
   /** What is wrong with what has been typed, leaving alone a limit that is only unfinished. */
   mistake() {
-    if (this.value("size") && !parseSize(this.value("size"))) return SIZE_RULE;
+    if (this.value("size") && !parseSize(this.value("size")) && !this.#amount()) return SIZE_RULE;
     const options = this.#timeMistake() || this.#speedMistake() || (this.#working().lack?.rule ?? "");
     return /^0?\.?0{0,3}$/.test(this.value("limit")) || this.limit() ? options : LIMIT_RULE;
+  }
+
+  /** The dollars in the size's field, if this order may have them; else "". */
+  #amount() {
+    return this.value("side") === "buy" && this.value("timeInForce") === "ioc" ? parseAmount(this.value("size")) : "";
   }
 
   #working() {

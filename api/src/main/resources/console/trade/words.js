@@ -32,6 +32,8 @@ const REASONS = {
   "cancel-awaits-halted-venue": "It is being cancelled, but a child rests on a venue that has halted.",
   "no-funds": "The size within the limit is on a venue where the desk has too little cash.",
   "nothing-to-close": "Nothing is left to close.",
+  "amount-too-small": "The amount cannot buy the least size on offer.",
+  "size-limit": "It bought all that a limit on size or position allows.",
   "distance-limit": "Its limit was too far from the market when its stop triggered.",
   "loss-limit": "You broke your limit on daily loss, and may only close until an operator lifts that.",
   "router-error": "The router failed on it, and has alerted the operators.",
@@ -132,8 +134,8 @@ export function contractState({ state = "open", results = [] }) {
 export const childNumber = (childId) => childId.split("-")[1];
 
 /** An order in one line, the same on the button that sends it and in every answer. @param {Terms} terms */
-export function termsText({ side, size, outcome, contract, limit, timeInForce }) {
-  const what = `${capitalised(side)} ${count(size)} ${outcome.toUpperCase()} of ${contract}`;
+export function termsText({ side, size, amount, outcome, contract, limit, timeInForce }) {
+  const what = `${capitalised(side)} ${amount ? `$${amount} of` : count(size)} ${outcome.toUpperCase()} of ${contract}`;
   return `${what}, limit ${limit}${isAnyPrice(limit) ? " (any price)" : ""}, ${timeInForce.toUpperCase()}`;
 }
 
@@ -174,14 +176,14 @@ const isHeld = ({ status, reason = "" }) =>
 
 /** @param {Summary} order */
 function cause(order) {
-  const { reason, size, filled } = order;
+  const { reason, size, amount, filled } = order;
   if (!reason) return "";
   if (isHeld(order)) {
     return reason in HOLDS
       ? `Held, because ${HOLDS[reason]}. It goes on by itself when that changes.`
       : "It is at its cap on children. Amend it, or ask an operator to resume it.";
   }
-  const pending = ` It has not ended: up to ${count(size - filled)} more may fill until its venues confirm.`;
+  const pending = ` It has not ended: ${amount ? "" : `up to ${count(size - filled)} `}more may fill until its venues confirm.`;
   return (REASONS[reason] ?? reason) + (isOpen(order) ? pending : "");
 }
 

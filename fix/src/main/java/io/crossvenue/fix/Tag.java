@@ -67,6 +67,7 @@ public final class Tag {
     public static final int DELIVER_TO_LOCATION_ID = 145;
     public static final int EXEC_TYPE = 150;
     public static final int LEAVES_QTY = 151;
+    public static final int CASH_ORDER_QTY = 152;
     public static final int SECONDARY_ORDER_ID = 198;
     public static final int SUBSCRIPTION_REQUEST_TYPE = 263;
     public static final int REF_TAG_ID = 371;

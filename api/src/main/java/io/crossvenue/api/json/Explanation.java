@@ -94,16 +94,18 @@ public final class Explanation {
             String why = stop == null || order.status() == Status.FILLED
                     ? ""
                     : ": " + describe(stop) + forCustomer(order, stop);
+            String whole = order.terms().inDollars()
+                    ? "for %s of %s dollars".formatted(Dollars.moneyText(order.spentMicros()), Dollars.moneyText(order.terms().amountMicros()))
+                    : "of " + Sizes.text(order.terms().size());
             steps.add(new Step(
                     order.ended().atMicros(),
                     Event.FINISHED,
                     "",
-                    "%s with %s of %s%s"
+                    "%s with %s %s%s"
                             .formatted(
                                     Words.of(order.status()),
                                     Sizes.text(order.filled()),
-                                    Sizes.text(order.terms().size()),
-                                    why)));
+whole, why)));
         }
         for (Correction correction : order.corrections()) {
             steps.add(new Step(
@@ -201,6 +203,8 @@ public final class Explanation {
             case NOTHING_TO_CLOSE -> "nothing was left to close";
             case DISTANCE_LIMIT -> "its limit was too far from the market when its stop triggered";
             case LOSS_LIMIT -> "its trader broke the limit on daily loss";
+            case AMOUNT_TOO_SMALL -> "its amount could not buy the least size on offer";
+            case SIZE_LIMIT -> "it had bought all that a limit on size or position allows";
             case LEASE -> "its lease lapsed";
             case KILL_SWITCH -> "a kill switch was turned on";
             case EXPIRY -> "its time ran out";

@@ -42,10 +42,13 @@ public final class MarketJson {
             long total = quote.legs().stream()
                     .mapToLong(leg -> net(terms.side(), leg))
                     .sum();
-            OrderJson.asked(out, contract, terms);
+            OrderJson.asked(out, contract, terms.inDollars() ? terms.with(filled, terms.limit()) : terms);
             OrderJson.result(out, filled, fees, average(total, filled));
-            if (filled < terms.size() && !terms.options().postOnly()) {
-                out.word("reason", PassedOver.shortfall(quote.arrival().passedOver()));
+            if (terms.inDollars()) {
+                out.money("spent", total);
+            }
+            if (quote.shortfall() != null) {
+                out.word("reason", quote.shortfall());
             }
             if (quote.restingPrice() != 0) {
                 out.price("restsAt", quote.restingPrice());

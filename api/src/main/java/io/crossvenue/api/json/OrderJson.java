@@ -1,5 +1,6 @@
 package io.crossvenue.api.json;
 
+import io.crossvenue.core.Refusal;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Correction;
@@ -39,6 +40,7 @@ public final class OrderJson {
             "side",
             "outcome",
             "size",
+            "amount",
             "limit",
             "timeInForce",
             "expireAt",
@@ -71,15 +73,17 @@ public final class OrderJson {
     }
 
     public static Terms terms(JsonFields body, TimeInForce timeInForce) {
-        return new Terms(
+        boolean inDollars = body.has("amount");
+        Refusal.require(!inDollars || !body.has("size"), "give size or amount, not both");
+        Terms terms = new Terms(
                         body.choice("side", Side.class),
                         body.choice("outcome", Outcome.YES),
-                        body.size("size"),
-                        body.limit("limit"),
+inDollars ? 0 : body.size("size"),
+ body.limit("limit"),
                         timeInForce,
                         body.has("expireAt") ? body.time("expireAt") : 0,
-                        options(body))
-                .checked();
+                        options(body));
+        return (inDollars ? terms.withAmount(body.micros("amount")) : terms).checked();
     }
 
     private static OrderOptions options(JsonFields body) {
@@ -151,6 +155,9 @@ public final class OrderJson {
             out.size("released", order.releasedSize())
                     .time("triggeredAt", released == null ? 0 : released.triggeredAtMicros());
         }
+        if (order.terms().inDollars()) {
+ out.money("spent", order.spentMicros());
+ }
         Traded traded = order.traded();
         if (order.corrections().isEmpty()) {
             result(out, traded.size(), traded.feesMicros(), traded.averageNetMicros());
@@ -204,6 +211,9 @@ public final class OrderJson {
             out.flag("postOnly", true);
         }
         ExtraTerms extra = options.extra();
+        if (terms.inDollars()) {
+ out.money("amount", terms.amountMicros());
+ }
         if (extra.displaySize() != 0) {
             out.size("displaySize", extra.displaySize());
         }

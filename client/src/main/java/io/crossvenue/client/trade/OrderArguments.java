@@ -1,5 +1,8 @@
 package io.crossvenue.client.trade;
 
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
+import java.util.Objects;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.crossvenue.client.ApiClient;
 import io.crossvenue.core.Refusal;
@@ -13,11 +16,13 @@ import picocli.CommandLine.Parameters;
 /** The terms of an order, as typed. The router checks them, and reads the limit exactly. */
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class OrderArguments {
+    private static final Pattern DOLLARS = Pattern.compile("\\$(.*)|(.*)usd", Pattern.CASE_INSENSITIVE);
+
     @Parameters(paramLabel = "CONTRACT", description = "Its name; see 'contracts'.")
     String contract;
 
-    @Parameters(paramLabel = "SIZE", description = "In contracts.")
-    BigDecimal size;
+    @Parameters(paramLabel = "SIZE", description = "In contracts. For an ioc buy it may be dollars to spend, with fees: 20usd.")
+    String size;
 
     @Parameters(paramLabel = "LIMIT", description = "The worst price in dollars, net of fees, such as 0.53.")
     String limit;
@@ -84,7 +89,6 @@ final class OrderArguments {
                 .put("contract", contract)
                 .put("side", side)
                 .put("outcome", no ? "no" : "yes")
-                .put("size", size)
                 .put("limit", limit)
                 .put("workForMs", workForMillis)
                 .put("payForSpeed", payForSpeed)
@@ -94,6 +98,12 @@ final class OrderArguments {
                 .put("postOnly", postOnly)
                 .put("reduceOnly", reduceOnly)
                 .put("account", account);
+        Matcher dollars = DOLLARS.matcher(size);
+        if (dollars.matches()) {
+            body.put("amount", Objects.requireNonNullElse(dollars.group(1), dollars.group(2)));
+        } else {
+            body.put("size", contracts());
+        }
         if (!venues.isEmpty()) {
             List<String> names = venues.stream()
                     .flatMap(list -> Stream.of(list.split(",", -1)))
@@ -102,5 +112,13 @@ final class OrderArguments {
             names.forEach(body.putArray("venues")::add);
         }
         return body;
+    }
+
+    private BigDecimal contracts() {
+        try {
+            return new BigDecimal(size);
+        } catch (NumberFormatException e) {
+            throw new Refusal(Refusal.Kind.INVALID, "SIZE must be a number of contracts, or dollars such as 20usd, and not '" + size + "'");
+        }
     }
 }

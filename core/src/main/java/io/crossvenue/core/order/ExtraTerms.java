@@ -15,6 +15,8 @@ import io.crossvenue.core.money.Sizes;
  */
 public record ExtraTerms(long amountMicros, @Hundredths long displaySize, long sliceMillis, int stopPrice) {
     public static final ExtraTerms NONE = new ExtraTerms(0, 0, 0, 0);
+    public static final long AMOUNT_MICROS_MIN = 10_000;
+    public static final long AMOUNT_MICROS_MAX = Sizes.valueMicros(Dollars.ONE, Terms.SIZE_MAX);
     public static final long SLICE_MILLIS_MIN = 1_000;
     public static final long SLICE_MILLIS_MAX = 1_000_000_000;
 
@@ -26,6 +28,13 @@ public record ExtraTerms(long amountMicros, @Hundredths long displaySize, long s
     /** Whether it is an iceberg, a sliced order or a stop. */
     public boolean worked() {
         return displaySize != 0 || needsRelease();
+    }
+
+    public ExtraTerms withAmount(long micros) {
+        Refusal.require(
+                micros >= AMOUNT_MICROS_MIN && micros <= AMOUNT_MICROS_MAX,
+                "amount must be from 0.01 to " + AMOUNT_MICROS_MAX / 1_000_000 + " dollars");
+        return new ExtraTerms(micros, displaySize, sliceMillis, stopPrice);
     }
 
     public ExtraTerms withDisplaySize(long size) {

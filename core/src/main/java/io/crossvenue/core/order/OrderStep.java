@@ -49,7 +49,7 @@ public record OrderStep(
                 order.ended().atMicros(),
                 order.amendmentCount(),
                 replacedIn(order),
-                order.terms().size(),
+                order.terms().inDollars() ? size : order.terms().size(),
                 order.terms().limit(),
                 cancelling || named || (open && (order.stop() == Stop.TRADER || order.stop() == Stop.OPERATOR)),
                 cancelNamed || named,

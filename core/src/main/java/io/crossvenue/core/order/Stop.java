@@ -45,7 +45,11 @@ public enum Stop {
     /** When its stop triggered, its limit reached further past the market than its trader's limit on distance allows. */
     DISTANCE_LIMIT(Status.CANCELLED),
     /** Its trader has broken the limit on daily loss. */
-    LOSS_LIMIT(Status.CANCELLED);
+    LOSS_LIMIT(Status.CANCELLED),
+    /** What is left of its amount cannot buy the least size on offer. It is filled if it has bought anything. */
+    AMOUNT_TOO_SMALL(Status.CANCELLED),
+    /** An order in dollars has bought all that a limit on size or position allows. */
+    SIZE_LIMIT(Status.CANCELLED);
 
     private final Status unlessFilled;
 

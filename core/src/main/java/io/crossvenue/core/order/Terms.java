@@ -34,8 +34,13 @@ public record Terms(
     /** Throws a {@link Refusal} unless it is valid as input. Stored data is never checked. */
     public Terms checked() {
         options.check(timeInForce);
-        checkSize(size);
         checkLimit(side, limit);
+        if (inDollars()) {
+            Refusal.require(side == Side.BUY && immediate(), "amount is only for an ioc buy");
+            Refusal.require(!options.reduceOnly(), "amount cannot go with reduceOnly; give a close its size");
+            Refusal.require(size <= SIZE_MAX, "amount would buy over " + Sizes.text(SIZE_MAX) + " contracts at this limit");
+        }
+        checkSize(size);
         Refusal.require(timeInForce != TimeInForce.GTD || expireAtMicros != 0, "expireAt is required for gtd");
         Refusal.require(timeInForce == TimeInForce.GTD || expireAtMicros == 0, "expireAt is only for gtd");
         return this;
@@ -54,6 +59,26 @@ public record Terms(
         } else {
             Refusal.require(limit >= 0 && limit < Dollars.ONE, "limit must be at least 0 and below 1 for a sell");
         }
+    }
+
+    /** These terms as an order in dollars. Its size begins as what the amount buys at the limit. */
+    public Terms withAmount(long micros) {
+        return with(sizeAtLimit(micros), limit).with(options.with(options.extra().withAmount(micros)));
+    }
+
+    /** The whole contracts that so much money buys at the limit, or else the least size. */
+    public long sizeAtLimit(long micros) {
+        return Math.max(1, Sizes.roundDown(micros / Math.max(1, limit), Sizes.ONE));
+    }
+
+    /** The most that it may spend, or 0. */
+    public long amountMicros() {
+        return options.extra().amountMicros();
+    }
+
+    /** Whether it has an amount in place of a size. */
+    public boolean inDollars() {
+        return amountMicros() != 0;
     }
 
     public Side yesSide() {

@@ -77,6 +77,7 @@ final class Line {
     /** For a submit, how much more a contract it may pay to save time. */
     long payForSpeed;
     // For a submit; each is 0 if it was not given.
+    long amount;
     long displaySize;
     long sliceMicros;
     long stopPrice;
@@ -163,6 +164,7 @@ final class Line {
             value,
             tradedFee,
             tradedValue,
+            amount,
             displaySize,
             sliceMicros,
             stopPrice,
@@ -208,6 +210,7 @@ final class Line {
         line.value = in.readLong();
         line.tradedFee = in.readLong();
         line.tradedValue = in.readLong();
+        line.amount = in.readLong();
         line.displaySize = in.readLong();
         line.sliceMicros = in.readLong();
         line.stopPrice = in.readLong();

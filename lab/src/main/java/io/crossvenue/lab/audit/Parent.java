@@ -49,6 +49,9 @@ final class Parent {
                 child.queries++;
             }
         }
+        if (submit != null && submit.amount != 0) {
+            AmountCheck.size(this, submit);
+        }
     }
 
     long filled() {

@@ -40,7 +40,9 @@ final class Promises {
     }
 
     static void keepsToItsTerms(Parent parent, Line submit, Violations violations) {
-        if (parent.filled() > submit.size) {
+        if (submit.amount != 0) {
+ AmountCheck.check(parent, submit, violations);
+ } else if (parent.filled() > submit.size) {
             List<String> parts = parent.children.stream()
                     .filter(child -> child.filled > 0)
                     .limit(12)
@@ -130,7 +132,7 @@ final class Promises {
         if (ending.size != filled) {
             violations.add("final-total", ended + ", but venues have " + Line.contracts(filled));
         }
-        if (ending.status.equals("filled") != (filled == submit.size)) {
+        if (submit.amount == 0 && ending.status.equals("filled") != (filled == submit.size)) {
             violations.add(
                     "final-status",
                     ended + ", with " + Line.contracts(filled) + " of " + Line.contracts(submit.size)

@@ -182,6 +182,7 @@ final class Records {
         long workForMs = fields.wholeOr("workForMs", Line.NEVER);
         submit.workFor = workForMs == Line.NEVER ? Line.NEVER : workForMs * 1_000;
         submit.payForSpeed = fields.moneyOr("payForSpeed", 0);
+        submit.amount = fields.moneyOr("amount", 0);
         submit.displaySize = fields.sizeChange("displaySize");
         submit.sliceMicros = fields.wholeOr("sliceMs", 0) * 1_000;
         submit.stopPrice = fields.moneyOr("stopPrice", 0);

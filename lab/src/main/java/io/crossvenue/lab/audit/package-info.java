@@ -6,6 +6,7 @@
  *
  * <ul>
  *   <li><b>{@code overfill}:</b> An order filled more than its size.
+ *   <li><b>{@code amount-exceeded}:</b> An order in dollars spent more than its amount, with fees.
  *   <li><b>{@code duplicate-child}, {@code bad-child-id}:</b> A child reached venues twice, or its id is malformed.
  *   <li><b>{@code limit-broken}, {@code wrong-side-or-contract}:</b> A fill was worse than the limit, net of its fee,
  *       or a child differs from its parent.

@@ -90,6 +90,9 @@ public final class ClientRecord {
             text("venues", String.join(",", options.venues()));
         }
         ExtraTerms extra = options.extra();
+        if (terms.inDollars()) {
+ text("amount", Dollars.moneyText(terms.amountMicros()));
+ }
         if (extra.displaySize() != 0) {
             size("displaySize", extra.displaySize());
         }

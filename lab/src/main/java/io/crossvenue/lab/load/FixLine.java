@@ -158,9 +158,10 @@ final class FixLine implements TraderLine, FixConnection.Listener {
     }
 
     private FixWriter describe(FixWriter out, PlannedOrder order) {
+        Terms terms = order.terms();
         return out.text(Tag.SYMBOL, order.contract())
-                .character(Tag.SIDE, Codes.of(order.terms().side()))
-                .text(Tag.ORDER_QTY, Sizes.text(order.terms().size()))
+                .character(Tag.SIDE, Codes.of(terms.side()))
+                .text(terms.inDollars() ? Tag.CASH_ORDER_QTY : Tag.ORDER_QTY, terms.inDollars() ? Dollars.moneyText(terms.amountMicros()) : Sizes.text(terms.size()))
                 .micros(Tag.TRANSACT_TIME, loop.wallMicros());
     }
 

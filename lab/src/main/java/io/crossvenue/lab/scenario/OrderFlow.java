@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param repeatInFlood tries every router after a flood's 429, which makes a harsher test: over 20 s of overload against 1 s in
  *     journal/floods.md. It is off under {@code dropAfterMs}, since clients that follow the manual do not. Turn it on to test those that do.
  * @param accounts unless it is 0, every trader is a broker, and they share out this many customers
+ * @param amountShare of {@code ioc} buys, which are given in dollars
  */
 public record OrderFlow(
         double perSec,
@@ -37,7 +38,8 @@ public record OrderFlow(
         @Nullable Boolean repeatInFlood,
         @Nullable Integer workForMs,
         @Nullable BigDecimal payForSpeed,
-        int accounts) {
+        int accounts,
+ double amountShare) {
 
     static final double PER_SEC_MAX = 1e6;
 
@@ -54,6 +56,7 @@ public record OrderFlow(
         Bounds.range("gtdLifeMs", gtdLifeMs, 1, 86_400_000);
         Bounds.within("icebergShare", icebergShare, 0, 1);
         Bounds.within("slicedShare", slicedShare, 0, 1);
+        Bounds.within("amountShare", amountShare, 0, 1);
         Bounds.within("stopShare", stopShare, 0, 1);
         Bounds.within("cancelShare", cancelShare, 0, 1);
         Bounds.within("repeatShare", repeatShare, 0, 1);
@@ -94,7 +97,7 @@ public record OrderFlow(
                 repeatInFlood,
                 workForMs,
                 payForSpeed,
-                accounts);
+accounts, amountShare);
     }
 
     /** Log-normal, in contracts. Without a {@code p99} every order has the median size. */

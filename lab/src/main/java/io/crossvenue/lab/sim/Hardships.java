@@ -32,7 +32,8 @@ final class Hardships {
         STOPS(0.03),
         WORKED_ORDERS_AMONG_BUSTS(0.05),
         LOSS_LIMIT(0.1),
-        BROKERS(0.2);
+        BROKERS(0.2),
+        ORDERS_IN_DOLLARS(0.2);
 
         private final double shareOfSeeds;
 
@@ -106,6 +107,7 @@ final class Hardships {
                     someVenues().forEach(venue -> sets.add("venues." + venue + ".selfTradeScope=account"));
                 }
             }
+            case ORDERS_IN_DOLLARS -> sets.add("orders.amountShare=" + pick(0.3, 1.0));
             case MANY_CHILDREN -> workThinBooks();
             case CHILDREN_LEFT_TO_AN_OPERATOR -> loseChildrenForGood(anyVenue());
             case LITTLE_CASH_AND_LOST_ACKS -> someVenues().forEach(this::prefund);

@@ -107,7 +107,7 @@ final class TraderHabits implements FrontDialer.Habits {
     public Terms terms(PlannedOrder order) {
         checker.submitting(order.clientOrderId());
         Terms yes = order.terms().with(options(order));
-        if (!mirrors || order.clientOrderId().hashCode() % 2 == 0) {
+        if (!mirrors || yes.inDollars() || order.clientOrderId().hashCode() % 2 == 0) {
             return yes;
         }
         world.count(Whim.ORDER_FOR_NO);
@@ -204,7 +204,7 @@ final class TraderHabits implements FrontDialer.Habits {
             world.count(Whim.RESTING_CLOSE);
             options = options.withReduceOnly(true);
         }
-        if (closesFractions && order.clientOrderId().hashCode() % 3 == 0) {
+        if (closesFractions && !terms.inDollars() && order.clientOrderId().hashCode() % 3 == 0) {
             world.count(Whim.CLOSE_AMONG_MIXED_STEPS);
             options = options.withReduceOnly(true);
         }
@@ -221,7 +221,7 @@ final class TraderHabits implements FrontDialer.Habits {
             world.count(terms.immediate() ? Whim.WORKED_FOR_A_TIME : Whim.POST_ONLY);
             options = terms.immediate() ? options.withWorkForMillis(500 * own.nextInt(4)) : options.withPostOnly(true);
         }
-        if (closes && own.nextInt(4) == 0) {
+        if (closes && own.nextInt(4) == 0 && !terms.inDollars()) {
             world.count(Whim.REDUCE_ONLY);
             options = options.withReduceOnly(true);
         }

@@ -48,6 +48,8 @@ final class Causes {
             case ROUTER_ERROR -> "the router failed on this order";
             case DISTANCE_LIMIT -> "its limit was too far from the market when its stop triggered";
             case LOSS_LIMIT -> "its trader broke the limit on daily loss";
+            case AMOUNT_TOO_SMALL -> "CashOrderQty cannot buy the least size on offer";
+            case SIZE_LIMIT -> "bought all that a limit on size or position allows";
             case LEASE -> "its lease has lapsed";
             case KILL_SWITCH -> "kill switch";
             case EXPIRY -> "reached its ExpireTime";

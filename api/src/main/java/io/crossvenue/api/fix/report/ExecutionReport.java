@@ -111,6 +111,9 @@ public record ExecutionReport(
                 .character(Tag.ORD_TYPE, Codes.orderType(terms))
                 .text(Tag.PRICE, Dollars.priceText(terms.limit()))
                 .character(Tag.TIME_IN_FORCE, Codes.of(terms.timeInForce()));
+        if (terms.inDollars()) {
+ out.text(Tag.CASH_ORDER_QTY, Dollars.moneyText(terms.amountMicros()));
+ }
         if (terms.expireAtMicros() != 0) {
             out.micros(Tag.EXPIRE_TIME, terms.expireAtMicros());
         }

@@ -368,6 +368,10 @@ public final class ReportedOrder {
     }
 
     private long orderQty() {
+        if (terms.inDollars()) {
+            // Engines take a LeavesQty of 0 for the end, so there is always some until then.
+            return ended ? filled : Math.max(filled + Sizes.ONE, terms.size());
+        }
         return Math.max(filled, terms.size() - declined);
     }
 

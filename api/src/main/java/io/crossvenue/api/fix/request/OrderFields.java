@@ -32,6 +32,7 @@ public record OrderFields(
         char timeInForce,
         @Nullable String outcome,
         @Nullable BigDecimal size,
+        @Nullable BigDecimal amount,
         @Nullable BigDecimal limit,
         long expireAtMicros,
         Instructions instructions,
@@ -45,6 +46,7 @@ public record OrderFields(
                 message.has(Tag.TIME_IN_FORCE) ? message.oneOf(Tag.TIME_IN_FORCE, Codes.TIMES_IN_FORCE) : 0,
                 message.optionalText(Tag.SECURITY_SUB_TYPE),
                 message.has(Tag.ORDER_QTY) ? message.decimal(Tag.ORDER_QTY) : null,
+ message.has(Tag.CASH_ORDER_QTY) ? message.decimal(Tag.CASH_ORDER_QTY) : null,
                 message.has(Tag.PRICE) ? message.decimal(Tag.PRICE) : null,
                 message.has(Tag.EXPIRE_TIME) ? message.micros(Tag.EXPIRE_TIME) : 0,
                 Instructions.read(message),
@@ -54,7 +56,8 @@ public record OrderFields(
     /** The terms of a new order, or a {@link Refusal}. */
     public Terms terms() {
         checkKind();
-        Refusal.require(size != null, "OrderQty(38) is required");
+        Refusal.require(size != null || amount != null, "OrderQty(38) is required");
+Refusal.require(size == null || amount == null, "give OrderQty(38) or CashOrderQty(152), not both");
         Refusal.require(limit != null, "Price(44) is required");
         Refusal.require(
                 (orderType == Codes.STOP_LIMIT) == (instructions.stopPrice() != null),
@@ -63,15 +66,15 @@ public record OrderFields(
         Refusal.require(
                 (lasting == TimeInForce.GTD) == (expireAtMicros != 0),
                 "ExpireTime(126) is required when TimeInForce(59) is 6, and not allowed otherwise");
-        return new Terms(
+        Terms terms = new Terms(
                         buyOrSell(),
                         yesOrNo(),
                         hundredths(),
                         limitPrice(),
                         lasting,
                         expireAtMicros,
-                        instructions.over(OrderOptions.NONE))
-                .checked();
+                        instructions.over(OrderOptions.NONE));
+        return (amount == null ? terms : terms.withAmount(Dollars.micros("CashOrderQty(152)", amount))).checked();
     }
 
     /** An order that an earlier release took has no account, whatever its message said. */
@@ -90,6 +93,7 @@ public record OrderFields(
     public Amendment amendmentOf(Order order, String id) {
         checkKind();
         Terms terms = order.terms();
+        Refusal.require(amount == null, "CashOrderQty(152) is only for a new IOC buy");
         keep("Symbol(55)", symbol.equals(order.key().contract()));
         keep("Side(54)", buyOrSell() == terms.side());
         keep("SecuritySubType(762)", yesOrNo() == terms.outcome());

@@ -20,7 +20,6 @@ final class Unsupported {
             new Instruction("QuoteID", 117),
             new Instruction("SettlCurrency", 120, "USD"),
             new Instruction("ForexReq", 121, "N"),
-            new Instruction("CashOrderQty", 152),
             new Instruction("EffectiveTime", 168),
             new Instruction("OrderQty2", 192),
             new Instruction("SettlDate2", 193),

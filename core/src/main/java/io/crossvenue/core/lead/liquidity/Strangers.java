@@ -102,7 +102,7 @@ public final class Strangers {
         Side side = terms.yesSide();
         Ladder ladder = book.side(side.opposite());
         int reach = liquidity.rules(book).paysTakers() ? (side == Side.BUY ? Dollars.ONE : 0) : terms.yesLimit();
-        long wanted = terms.options().extra().amountMicros() == 0 ? terms.size() : Terms.SIZE_MAX;
+        long wanted = terms.inDollars() ? Terms.SIZE_MAX : terms.size();
         int rank = 0;
         for (OwnLevel level : theirs.inTheWay(side, reach)) {
             for (; rank < ladder.depth() && side.cost(ladder.price(rank) - level.price()) < 0; rank++) {

@@ -29,6 +29,12 @@ record Taker(
         return new Taker(trader, contract, terms, terms.size(), null, new OrderWork(nowNs), time, nowNs);
     }
 
+    /** An order in dollars, as if it had asked for this much more than it has reserved. */
+    Taker sized(long more) {
+        Terms sized = terms.with(more + (order == null ? 0 : order.reserved()), terms.limit());
+        return new Taker(trader, contract, sized, more, order, work, time, nowNs);
+    }
+
     PositionKey position(Desk desk) {
         return order == null ? new PositionKey(desk.holderOf(trader, terms), contract) : PositionKey.of(order);
     }
