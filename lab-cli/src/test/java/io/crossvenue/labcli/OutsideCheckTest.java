@@ -36,7 +36,8 @@ class OutsideCheckTest {
             "market={updatesPerSec: 1000, movesPerSec: 5, rivalTakesPerSec: 30}",
             "faults={lateMs: [200, 600], lateAck: 0.03, lostAck: 0.01, lostOrder: 0.01, lateReport: 0.03, lostReport: 0.01,"
                     + " repeatedReport: 0.01, reject: 0.01, partialFill: 0.1, bust: 0.1}",
-            "venues.alder={reduces: true, expiry: exact}");
+            "venues.alder={reduces: true, expiry: exact, selfTradeScope: account}",
+            "venues.birch.selfTradeScope=account");
 
     private static final Duration PATIENCE = Duration.ofMinutes(5);
     private static final int FILLS_IN_A_STEP = 20;
@@ -63,6 +64,7 @@ class OutsideCheckTest {
         awaitFills();
 
         killTheLeader();
+        addAShard();
         pauseTheLeader();
         cutOffTheLeader();
         cutAVenue();
@@ -85,6 +87,17 @@ class OutsideCheckTest {
         CLUSTER.kill(leader);
         awaitFills();
         CLUSTER.restart(leader);
+    }
+
+    /** Every stream, session and cursor must go on across it. */
+    private void addAShard() {
+        CLUSTER.call(
+                CLUSTER.leader(),
+                "POST",
+                "/v1/admin/placement",
+                CLUSTER.info().operatorKey(),
+                Map.of("shards", Map.of("total", 3)));
+        awaitFills();
     }
 
     private void pauseTheLeader() {

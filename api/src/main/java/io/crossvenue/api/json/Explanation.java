@@ -95,17 +95,16 @@ public final class Explanation {
                     ? ""
                     : ": " + describe(stop) + forCustomer(order, stop);
             String whole = order.terms().inDollars()
-                    ? "for %s of %s dollars".formatted(Dollars.moneyText(order.spentMicros()), Dollars.moneyText(order.terms().amountMicros()))
+                    ? "for %s of %s dollars"
+                            .formatted(
+                                    Dollars.moneyText(order.spentMicros()),
+                                    Dollars.moneyText(order.terms().amountMicros()))
                     : "of " + Sizes.text(order.terms().size());
             steps.add(new Step(
                     order.ended().atMicros(),
                     Event.FINISHED,
                     "",
-                    "%s with %s %s%s"
-                            .formatted(
-                                    Words.of(order.status()),
-                                    Sizes.text(order.filled()),
-whole, why)));
+                    "%s with %s %s%s".formatted(Words.of(order.status()), Sizes.text(order.filled()), whole, why)));
         }
         for (Correction correction : order.corrections()) {
             steps.add(new Step(

@@ -76,13 +76,13 @@ public final class OrderJson {
         boolean inDollars = body.has("amount");
         Refusal.require(!inDollars || !body.has("size"), "give size or amount, not both");
         Terms terms = new Terms(
-                        body.choice("side", Side.class),
-                        body.choice("outcome", Outcome.YES),
-inDollars ? 0 : body.size("size"),
- body.limit("limit"),
-                        timeInForce,
-                        body.has("expireAt") ? body.time("expireAt") : 0,
-                        options(body));
+                body.choice("side", Side.class),
+                body.choice("outcome", Outcome.YES),
+                inDollars ? 0 : body.size("size"),
+                body.limit("limit"),
+                timeInForce,
+                body.has("expireAt") ? body.time("expireAt") : 0,
+                options(body));
         return (inDollars ? terms.withAmount(body.micros("amount")) : terms).checked();
     }
 
@@ -156,8 +156,8 @@ inDollars ? 0 : body.size("size"),
                     .time("triggeredAt", released == null ? 0 : released.triggeredAtMicros());
         }
         if (order.terms().inDollars()) {
- out.money("spent", order.spentMicros());
- }
+            out.money("spent", order.spentMicros());
+        }
         Traded traded = order.traded();
         if (order.corrections().isEmpty()) {
             result(out, traded.size(), traded.feesMicros(), traded.averageNetMicros());
@@ -212,8 +212,8 @@ inDollars ? 0 : body.size("size"),
         }
         ExtraTerms extra = options.extra();
         if (terms.inDollars()) {
- out.money("amount", terms.amountMicros());
- }
+            out.money("amount", terms.amountMicros());
+        }
         if (extra.displaySize() != 0) {
             out.size("displaySize", extra.displaySize());
         }

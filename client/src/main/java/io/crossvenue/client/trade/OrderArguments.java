@@ -1,13 +1,13 @@
 package io.crossvenue.client.trade;
 
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
-import java.util.Objects;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.crossvenue.client.ApiClient;
 import io.crossvenue.core.Refusal;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -21,7 +21,9 @@ final class OrderArguments {
     @Parameters(paramLabel = "CONTRACT", description = "Its name; see 'contracts'.")
     String contract;
 
-    @Parameters(paramLabel = "SIZE", description = "In contracts. For an ioc buy it may be dollars to spend, with fees: 20usd.")
+    @Parameters(
+            paramLabel = "SIZE",
+            description = "In contracts. For an ioc buy it may be dollars to spend, with fees: 20usd.")
     String size;
 
     @Parameters(paramLabel = "LIMIT", description = "The worst price in dollars, net of fees, such as 0.53.")
@@ -118,7 +120,9 @@ final class OrderArguments {
         try {
             return new BigDecimal(size);
         } catch (NumberFormatException e) {
-            throw new Refusal(Refusal.Kind.INVALID, "SIZE must be a number of contracts, or dollars such as 20usd, and not '" + size + "'");
+            throw new Refusal(
+                    Refusal.Kind.INVALID,
+                    "SIZE must be a number of contracts, or dollars such as 20usd, and not '" + size + "'");
         }
     }
 }

@@ -23,8 +23,8 @@ public final class OrderView {
     static Printer summary(Printer out, JsonNode order) {
         out.line(
                 order,
-                "Order {orderId} ({clientOrderId}): {side} " + (order.has("amount") ? "{amount} dollars of" : "{size}") + " {contract} {outcome}, limit {limit}, {timeInForce}"
-                        + options(order) + ", for {trader}");
+                "Order {orderId} ({clientOrderId}): {side} " + (order.has("amount") ? "{amount} dollars of" : "{size}")
+                        + " {contract} {outcome}, limit {limit}, {timeInForce}" + options(order) + ", for {trader}");
         out.line(order, "Status {status}" + (order.has("reason") ? " ({reason})" : "") + progress(order));
         return order.has("trimmedChildren")
                 ? out.line(order, "{trimmedChildren} old children that filled nothing are not listed.")
@@ -48,7 +48,8 @@ public final class OrderView {
     /** A column for each option that any of these orders has. */
     static String optionColumns(JsonNode orders) {
         return Stream.of(
-"amount", "spent",
+                        "amount",
+                        "spent",
                         "expireAt",
                         "workForMs",
                         "postOnly",
@@ -67,7 +68,9 @@ public final class OrderView {
     }
 
     static String progress(JsonNode order) {
-        return (order.has("amount") ? ", bought {filled} for {spent} of {amount} dollars" : ", filled {filled} of {size}")
+        return (order.has("amount")
+                        ? ", bought {filled} for {spent} of {amount} dollars"
+                        : ", filled {filled} of {size}")
                 + (order.path("filled").asDouble() > 0 ? " at {averageNetPrice} net, fees {fees}" : "")
                 + (order.path("corrections").isEmpty()
                                 && order.path("correctionsBefore").asInt() == 0

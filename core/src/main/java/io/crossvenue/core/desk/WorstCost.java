@@ -22,7 +22,8 @@ public record WorstCost(ListingRules rules, Listing listing, Terms terms, boolea
         long feeMicros = fee.feeMicros(fee.taker(), terms.outcome().price(price, listing.outcome()), step);
         int likely = (int) Math.max(least, Math.min(most, price - Math.floorDiv(-feeMicros, step)));
         for (int tries = 0; least < most; tries++) {
-            int limit = tries < 2 && likely - tries >= least && likely - tries < most ? likely - tries : (least + most) / 2;
+            int limit =
+                    tries < 2 && likely - tries >= least && likely - tries < most ? likely - tries : (least + most) / 2;
             if (admits(limit, price, size)) {
                 most = limit;
             } else {

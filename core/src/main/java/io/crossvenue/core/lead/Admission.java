@@ -147,7 +147,8 @@ final class Admission {
 
     /** @param filled how much of the size has traded already */
     private void requireTradable(OrderKey key, Terms terms, long filled, List<Book> books) {
-        if (!terms.inDollars() && !Sizes.isWhole(terms.size())
+        if (!terms.inDollars()
+                && !Sizes.isWhole(terms.size())
                 && !Sizes.isWhole(terms.size() - filled)
                 && !any(
                         books,

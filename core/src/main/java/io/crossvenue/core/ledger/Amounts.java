@@ -71,7 +71,12 @@ public final class Amounts {
         }
         if (limits.deskPosition() != 0) {
             DeskHolding all = ledger.positions().in(position.contract());
-            most = Math.min(most, counted + limits.deskPosition() - side.cost(all.size()) - all.tradable().all(side));
+            most = Math.min(
+                    most,
+                    counted
+                            + limits.deskPosition()
+                            - side.cost(all.size())
+                            - all.tradable().all(side));
         }
         return most;
     }
@@ -83,7 +88,11 @@ public final class Amounts {
             return order.terms().limit();
         }
         ListingRules rules = ListingRules.of(venue, contract.termsOn(venue.name()), atMicros);
-        return new WorstCost(intent.tick() == 0 ? rules : rules.withTick(intent.tick()), intent.listing(), order.terms(), true)
+        return new WorstCost(
+                        intent.tick() == 0 ? rules : rules.withTick(intent.tick()),
+                        intent.listing(),
+                        order.terms(),
+                        true)
                 .each(intent.price(), intent.size());
     }
 }

@@ -38,7 +38,8 @@ public record Terms(
         if (inDollars()) {
             Refusal.require(side == Side.BUY && immediate(), "amount is only for an ioc buy");
             Refusal.require(!options.reduceOnly(), "amount cannot go with reduceOnly; give a close its size");
-            Refusal.require(size <= SIZE_MAX, "amount would buy over " + Sizes.text(SIZE_MAX) + " contracts at this limit");
+            Refusal.require(
+                    size <= SIZE_MAX, "amount would buy over " + Sizes.text(SIZE_MAX) + " contracts at this limit");
         }
         checkSize(size);
         Refusal.require(timeInForce != TimeInForce.GTD || expireAtMicros != 0, "expireAt is required for gtd");
@@ -63,7 +64,8 @@ public record Terms(
 
     /** These terms as an order in dollars. Its size begins as what the amount buys at the limit. */
     public Terms withAmount(long micros) {
-        return with(sizeAtLimit(micros), limit).with(options.with(options.extra().withAmount(micros)));
+        return with(sizeAtLimit(micros), limit)
+                .with(options.with(options.extra().withAmount(micros)));
     }
 
     /** The whole contracts that so much money buys at the limit, or else the least size. */

@@ -1,10 +1,10 @@
 package io.crossvenue.core.plan;
 
-import org.jspecify.annotations.Nullable;
-import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Arrival;
 import io.crossvenue.core.order.Saving;
+import io.crossvenue.core.order.Stop;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What an order would take at once.
@@ -13,7 +13,13 @@ import java.util.List;
  * @param restingPrice at which a post-only order would rest; 0 if it would not, and for any other order
  * @param shortfall why no more would fill; null if all would
  */
-public record Quote(List<Leg> legs, Arrival arrival, Saving saving, long paidForSpeedMicros, int restingPrice, @Nullable Stop shortfall) {
+public record Quote(
+        List<Leg> legs,
+        Arrival arrival,
+        Saving saving,
+        long paidForSpeedMicros,
+        int restingPrice,
+        @Nullable Stop shortfall) {
     /**
      * One child. Its fees assume one fill at each level.
      *

@@ -80,7 +80,9 @@ class AmountsTest {
         shard.a.asks(5_000, 1_000);
         shard.submit(spend(20));
 
-        assertThat(shard.a.child()).extracting(VenueOrder::price, VenueOrder::sizeHundredths).containsExactly(5_000, 40_00L);
+        assertThat(shard.a.child())
+                .extracting(VenueOrder::price, VenueOrder::sizeHundredths)
+                .containsExactly(5_000, 40_00L);
     }
 
     @Test
@@ -88,7 +90,9 @@ class AmountsTest {
         shard.a.shows(true, 8_000, 1_000);
         shard.submit(new Terms(Side.BUY, Outcome.NO, 0, 9_900, TimeInForce.IOC, 0).withAmount(20_000_000));
 
-        assertThat(shard.a.child()).extracting(VenueOrder::side, VenueOrder::sizeHundredths).containsExactly(Side.SELL, 100_00L);
+        assertThat(shard.a.child())
+                .extracting(VenueOrder::side, VenueOrder::sizeHundredths)
+                .containsExactly(Side.SELL, 100_00L);
     }
 
     @Test
@@ -102,7 +106,8 @@ class AmountsTest {
 
         assertThat(shard.b.orders).isEmpty();
         Intent one = new Intent(new Listing("B", "C", Outcome.YES), 1_000, 1_00, false, 0);
-        assertThatThrownBy(() -> shard.leader.propose(new Command.Route(order, one))).hasMessageContaining("overspend");
+        assertThatThrownBy(() -> shard.leader.propose(new Command.Route(order, one)))
+                .hasMessageContaining("overspend");
     }
 
     @Test
@@ -111,7 +116,8 @@ class AmountsTest {
         long order = shard.submit(spend(20).with(spend(20).options().withWorkForMillis(1_000)));
         Execution first = fill("x", 5_000, 20, 0);
         shard.a.reports(ChildState.FILLED, 20, first);
-        shard.a.reports(ChildState.FILLED, 20, ScriptedVenue.restated(first, new Restatement("b", true, shard.a.now())));
+        shard.a.reports(
+                ChildState.FILLED, 20, ScriptedVenue.restated(first, new Restatement("b", true, shard.a.now())));
         assertThat(shard.order(order).netFilled()).isZero();
 
         shard.b.asks(5_000, 1_000);
@@ -128,11 +134,14 @@ class AmountsTest {
         long order = shard.submit(spend(20));
         assertThat(shard.a.child().sizeHundredths()).isEqualTo(30_00);
         Intent one = new Intent(new Listing("B", "C", Outcome.YES), 1_000, 1_00, false, 0);
-        assertThatThrownBy(() -> shard.leader.propose(new Command.Route(order, one))).hasMessageContaining("limit on size");
+        assertThatThrownBy(() -> shard.leader.propose(new Command.Route(order, one)))
+                .hasMessageContaining("limit on size");
 
         shard.a.reports(ChildState.FILLED, 30, fill("x", 5_000, 30, 0));
 
-        assertThat(shard.order(order)).extracting(Order::status, Order::stop).containsExactly(Status.CANCELLED, Stop.SIZE_LIMIT);
+        assertThat(shard.order(order))
+                .extracting(Order::status, Order::stop)
+                .containsExactly(Status.CANCELLED, Stop.SIZE_LIMIT);
     }
 
     @Test
@@ -172,7 +181,9 @@ class AmountsTest {
     }
 
     private static Terms spend(long dollars) {
-        return new Terms(Side.BUY, Outcome.YES, 0, 9_900, TimeInForce.IOC, 0).withAmount(dollars * 1_000_000).checked();
+        return new Terms(Side.BUY, Outcome.YES, 0, 9_900, TimeInForce.IOC, 0)
+                .withAmount(dollars * 1_000_000)
+                .checked();
     }
 
     private static Execution fill(String id, int price, long size, long feeMicros) {

@@ -41,8 +41,8 @@ final class Promises {
 
     static void keepsToItsTerms(Parent parent, Line submit, Violations violations) {
         if (submit.amount != 0) {
- AmountCheck.check(parent, submit, violations);
- } else if (parent.filled() > submit.size) {
+            AmountCheck.check(parent, submit, violations);
+        } else if (parent.filled() > submit.size) {
             List<String> parts = parent.children.stream()
                     .filter(child -> child.filled > 0)
                     .limit(12)

@@ -91,8 +91,8 @@ public final class ClientRecord {
         }
         ExtraTerms extra = options.extra();
         if (terms.inDollars()) {
- text("amount", Dollars.moneyText(terms.amountMicros()));
- }
+            text("amount", Dollars.moneyText(terms.amountMicros()));
+        }
         if (extra.displaySize() != 0) {
             size("displaySize", extra.displaySize());
         }

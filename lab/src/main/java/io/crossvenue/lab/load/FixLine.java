@@ -161,7 +161,9 @@ final class FixLine implements TraderLine, FixConnection.Listener {
         Terms terms = order.terms();
         return out.text(Tag.SYMBOL, order.contract())
                 .character(Tag.SIDE, Codes.of(terms.side()))
-                .text(terms.inDollars() ? Tag.CASH_ORDER_QTY : Tag.ORDER_QTY, terms.inDollars() ? Dollars.moneyText(terms.amountMicros()) : Sizes.text(terms.size()))
+                .text(
+                        terms.inDollars() ? Tag.CASH_ORDER_QTY : Tag.ORDER_QTY,
+                        terms.inDollars() ? Dollars.moneyText(terms.amountMicros()) : Sizes.text(terms.size()))
                 .micros(Tag.TRANSACT_TIME, loop.wallMicros());
     }
 

@@ -42,11 +42,11 @@ record OrderMessage(@Nullable OrderUpdate order, String cursor, boolean live, St
             json.writeStringField("clientOrderId", order.clientOrderId());
             json.writeStringField("contract", order.contract());
             json.writeStringField("side", terms.side().name().toLowerCase(Locale.ROOT));
-if (terms.inDollars()) {
- json.writeStringField("amount", Dollars.moneyText(terms.amountMicros()));
- } else {
-            json.writeNumberField("size", Sizes.decimal(terms.size()));
-}
+            if (terms.inDollars()) {
+                json.writeStringField("amount", Dollars.moneyText(terms.amountMicros()));
+            } else {
+                json.writeNumberField("size", Sizes.decimal(terms.size()));
+            }
             json.writeStringField("limit", Dollars.priceText(terms.limit()));
             json.writeStringField("timeInForce", terms.timeInForce().name().toLowerCase(Locale.ROOT));
             if (terms.expireAtMicros() != 0) {

@@ -39,7 +39,7 @@ public record OrderFlow(
         @Nullable Integer workForMs,
         @Nullable BigDecimal payForSpeed,
         int accounts,
- double amountShare) {
+        double amountShare) {
 
     static final double PER_SEC_MAX = 1e6;
 
@@ -97,7 +97,8 @@ public record OrderFlow(
                 repeatInFlood,
                 workForMs,
                 payForSpeed,
-accounts, amountShare);
+                accounts,
+                amountShare);
     }
 
     /** Log-normal, in contracts. Without a {@code p99} every order has the median size. */

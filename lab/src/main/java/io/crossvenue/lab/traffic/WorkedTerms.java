@@ -1,8 +1,8 @@
 package io.crossvenue.lab.traffic;
 
-import io.crossvenue.core.order.Side;
 import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.ExtraTerms;
+import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.lab.scenario.OrderFlow;
 import io.crossvenue.lab.scenario.Scenario;

@@ -43,8 +43,12 @@ class BrokerChecksTest {
     @CsvSource({"bob, true, false", "bob, false, true", "ann, true, true"})
     void onlyDifferentCustomersRestAcrossEachOther(String seller, boolean apart, boolean broken) {
         RunRecords run = RunRecords.oneGoodOrder()
-                .line("venues/alder.jsonl", 90, "state", "'finality':'ordered','expiry':'none','feedLagMicros':0,"
-                        + "'statusLagMicros':0,'roundTripMicros':0,'away':false,'accountsApart':" + apart);
+                .line(
+                        "venues/alder.jsonl",
+                        90,
+                        "state",
+                        "'finality':'ordered','expiry':'none','feedLagMicros':0,"
+                                + "'statusLagMicros':0,'roundTripMicros':0,'away':false,'accountsApart':" + apart);
         order(run, "A", "buy", "ann", "b/ann", "");
         order(run, "B", "sell", seller, "b/" + seller, "");
         run.venue(103, "alder", "rest", "A-1", "").venue(103, "alder", "rest", "B-1", "");
@@ -66,16 +70,26 @@ class BrokerChecksTest {
 
     private static void order(RunRecords run, String id, String side, String account, String told, String more) {
         String terms = "'side':'%s','contract':'C0','size':10,'timeInForce':'gtc',".formatted(side);
-        run.client(100, "submit", terms + more + "'key':'b/%s','limit':'0.50','shard':0,'account':'%s'".formatted(id, account))
+        run.client(
+                        100,
+                        "submit",
+                        terms + more + "'key':'b/%s','limit':'0.50','shard':0,'account':'%s'".formatted(id, account))
                 .ack(101, "b/" + id, id)
                 .venue(102, "alder", "order", id + "-1", terms + "'price':'0.50','account':'%s'".formatted(told));
     }
 
     private static void fill(RunRecords run, String id, String more) {
-        run.venue(103, "alder", "fill", id + "-1", more + "'execId':'x%s','price':'0.50','size':10,'fee':'0'".formatted(id));
+        run.venue(
+                103,
+                "alder",
+                "fill",
+                id + "-1",
+                more + "'execId':'x%s','price':'0.50','size':10,'fee':'0'".formatted(id));
     }
 
     private List<String> kinds(RunRecords run) {
-        return run.kinds(folder, Audit.Options.STRICT).stream().filter(kind -> !kind.equals("not-final")).toList();
+        return run.kinds(folder, Audit.Options.STRICT).stream()
+                .filter(kind -> !kind.equals("not-final"))
+                .toList();
     }
 }

@@ -18,7 +18,8 @@ final class ChildChecks {
 
     static void noOverfill(History history, Tally tally) {
         for (OrderHistory order : history.entered()) {
-            long asked = order.amendments.stream().mapToLong(Amendment::size).reduce(order.terms.size(), Math::max);
+            long sent = order.terms.amount() == null ? order.terms.size() : Long.MAX_VALUE;
+            long asked = order.amendments.stream().mapToLong(Amendment::size).reduce(sent, Math::max);
             long size = order.closing == null ? asked : Math.min(asked, order.closing.size());
             long filled = order.venueFilledBy(VenueChild.NEVER);
             tally.expect(filled <= size, "overfilled", order, filled, size);
@@ -57,6 +58,21 @@ final class ChildChecks {
                 boolean broke = (took && terms.postOnly() != null)
                         || (rested && terms.timeInForce().equals("ioc"));
                 tally.expect(same && chosen && !broke, "against its order's terms", terms, child);
+            }
+        }
+    }
+
+    static void displayKept(History history, Tally tally) {
+        for (OrderHistory order : history.entered()) {
+            Long display = order.terms.displaySize();
+            for (VenueChild child : order.children) {
+                if (display != null && child.restedAt != VenueChild.NEVER) {
+                    long resting = order.children.stream()
+                                    .mapToLong(each -> each.heldAt(child.restedAt))
+                                    .sum()
+                            - order.venueFilledBy(child.restedAt);
+                    tally.expect(resting <= display, "showed more than its display size", order, resting, child);
+                }
             }
         }
     }
@@ -101,7 +117,8 @@ final class ChildChecks {
     }
 
     private static boolean crosses(VenueChild bid, VenueChild offer) {
-        return bid.order.side().equals("buy")
+        return !bid.strangerTo(offer)
+                && bid.order.side().equals("buy")
                 && offer.order.side().equals("sell")
                 && bid.order.price().compareTo(offer.order.price()) >= 0;
     }

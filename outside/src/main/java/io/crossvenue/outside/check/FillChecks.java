@@ -67,9 +67,11 @@ final class FillChecks {
             }
             expectSame(tally, order, order.inOwnTerms(order.venueFills()), closing.fills());
             long filled = order.venueFilledBy(VenueChild.NEVER);
+            // An order in dollars always ends with the size that it bought, and BrokerChecks judges its status.
             boolean full = filled == closing.size();
             tally.expect(
-                    closing.filled() == filled && closing.status().equals("filled") == full,
+                    closing.filled() == filled
+                            && (order.terms.amount() == null ? closing.status().equals("filled") == full : full),
                     "wrong total or status",
                     closing,
                     filled);

@@ -12,6 +12,14 @@ public enum Promise {
     ORDER_ENDS,
     /** The venues fill no more than an order's size. */
     NO_OVERFILL,
+    /** An order in dollars spends no more than its amount, and is filled only once the rest cannot buy a contract. */
+    AMOUNT_KEPT,
+    /** A close never takes a trader's or an account's position on a venue past flat. */
+    CLOSES_STOP_AT_FLAT,
+    /** Children name their own customer, and two of the desk's trade with each other only if they are different customers'. */
+    NO_SELF_TRADE,
+    /** No more of an iceberg rests than its {@code displaySize}. */
+    DISPLAY_KEPT,
     /** No child of the desk reaches a venue twice. */
     CHILD_SENT_ONCE,
     /** Each fill is within the limit, net of its fee. */
@@ -20,7 +28,7 @@ public enum Promise {
     TERMS_KEPT,
     /** An order lists each child that filled, and counts those that it has dropped. */
     CHILDREN_LISTED,
-    /** No bid of the desk rests at or above one of its offers, on any venues. */
+    /** No bid of the desk rests at or above one of its offers, on any venues, but for different customers' where accounts are told apart. */
     NEVER_CROSSED,
     /** A later version has every fill of an earlier one, and a version has one state. */
     FILLED_GROWS,
@@ -125,6 +133,10 @@ public enum Promise {
             case TERMS_SHOWN -> ReadChecks::termsShown;
             case ORDER_ENDS -> LifecycleChecks::ends;
             case NO_OVERFILL -> ChildChecks::noOverfill;
+            case AMOUNT_KEPT -> BrokerChecks::amountKept;
+            case CLOSES_STOP_AT_FLAT -> BrokerChecks::closesStopAtFlat;
+            case NO_SELF_TRADE -> BrokerChecks::noSelfTrade;
+            case DISPLAY_KEPT -> ChildChecks::displayKept;
             case CHILD_SENT_ONCE -> ChildChecks::sentOnce;
             case LIMIT_KEPT -> ChildChecks::limitKept;
             case TERMS_KEPT -> ChildChecks::termsKept;

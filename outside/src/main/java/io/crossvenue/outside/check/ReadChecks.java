@@ -57,7 +57,8 @@ final class ReadChecks {
                         && Objects.requireNonNullElse(terms.venues(), List.of())
                                 .equals(Objects.requireNonNullElse(view.venues(), List.of()))
                         && Objects.equals(terms.postOnly(), true) == view.postOnly();
-                boolean asSent = terms.size() == view.size() && terms.limit().compareTo(view.limit()) == 0;
+                boolean asSent = (terms.amount() != null || terms.size() == view.size())
+                        && terms.limit().compareTo(view.limit()) == 0;
                 tally.expect(fixed && (asSent || !order.amendments.isEmpty()), "shown with other terms", terms, view);
             }
         }

@@ -49,7 +49,7 @@ final class SubmitChecks {
         }
     }
 
-    /** A 422 here would mean that a kill switch turned itself on, although no history was lost. */
+    /** Only a close may find nothing to close. Another 422 would mean that a kill switch turned itself on, although no history was lost. */
     static void noFalseRefusal(History history, Tally tally) {
         Set<String> killed = history.subjectsOf(Action.KILL);
         for (Call call : history.all(Call.class)) {
@@ -60,7 +60,12 @@ final class SubmitChecks {
                             .filter(expiry -> Micros.parse(expiry) < call.t() + history.clockSlack)
                             .isPresent();
                 case 401, 403 -> call.action() == Action.USE_REVOKED_KEY;
-                case 422 -> call.action() == Action.SUBMIT_TOO_LARGE || killed.contains(call.trader());
+                case 422 ->
+                    call.action() == Action.SUBMIT_TOO_LARGE
+                            || killed.contains(call.trader())
+                            || history.order(call.subject())
+                                    .filter(order -> order.terms.reduceOnly() != null)
+                                    .isPresent();
                 case 500 -> false;
                 default -> true;
             };

@@ -6,6 +6,7 @@ import io.crossvenue.outside.record.Terms;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One arrival of a child, as its venue recorded it. */
 final class VenueChild {
@@ -24,7 +25,10 @@ final class VenueChild {
             String execId,
             BigDecimal fee,
             String liquidity,
-            long expireTime) {
+            long expireTime,
+            @Nullable String account,
+            @Nullable String against,
+            boolean accountsApart) {
         Execution inTermsOf(Terms terms) {
             return new Execution(event, id, execId, size, terms.ownPrice(price), fee);
         }
@@ -35,6 +39,9 @@ final class VenueChild {
     final List<Line> fills = new ArrayList<>();
     final List<Line> busts = new ArrayList<>();
     final List<Line> reductions = new ArrayList<>();
+    /** Whether its venue lets different customers trade with each other. */
+    boolean accountsApart;
+
     long restedAt = NEVER;
     long endedAt = NEVER;
 
@@ -52,6 +59,15 @@ final class VenueChild {
             case "done" -> endedAt = line.t();
             default -> {}
         }
+    }
+
+    /** Whether the two are different customers', at venues that tell them apart. */
+    boolean strangerTo(VenueChild other) {
+        return accountsApart
+                && other.accountsApart
+                && order.account() != null
+                && other.order.account() != null
+                && !order.account().equals(other.order.account());
     }
 
     boolean listedIn(OrderView view) {

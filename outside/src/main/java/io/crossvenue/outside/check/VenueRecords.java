@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Every child that the venues read, whoever's order it was. */
 final class VenueRecords {
@@ -18,9 +19,13 @@ final class VenueRecords {
     void read(Path file) throws IOException {
         String venue = file.getFileName().toString().replace(".jsonl", "");
         Map<Long, VenueChild> byArrival = new HashMap<>();
+        AtomicBoolean accountsApart = new AtomicBoolean();
         Json.readLines(file, VenueChild.Line.class, line -> {
-            if (line.event().equals("order")) {
+            if (line.event().equals("state")) {
+                accountsApart.set(line.accountsApart());
+            } else if (line.event().equals("order")) {
                 VenueChild child = new VenueChild(venue, line);
+                child.accountsApart = accountsApart.get();
                 byArrival.put(line.arrival(), child);
                 children.add(child);
                 byOrder.computeIfAbsent(child.orderId(), id -> new ArrayList<>())

@@ -56,7 +56,7 @@ public final class Client {
 
     private void connect(@Nullable Trust trust) throws InterruptedException, ConfigError {
         for (int i = 0; i < options.traders; i++) {
-            Caller caller = addTrader();
+            Caller caller = i % 4 < 2 ? add(OrderDraw.BROKER, "broker") : addTrader();
             List<OrderStream> own = List.of(
                     new OrderStream(caller, OrderStream.Kind.WHOLE), new OrderStream(caller, OrderStream.Kind.SMALL));
             own.forEach(stream -> streams.start(stream::run));
@@ -89,7 +89,7 @@ public final class Client {
         repeat(open, 1000 / options.perSec, () -> {
             int index = Chance.between(0, traders.size() - 1);
             Trader trader = traders.get(index);
-            trader.trade(draw.next(trader.caller().trader()), traders.get((index + 1) % traders.size()), tasks);
+            trader.trade(draw.varied(trader.caller().trader()), traders.get((index + 1) % traders.size()), tasks);
         });
         tasks.finish(DRAINING_MAX);
         return dropCopy;
@@ -151,7 +151,11 @@ public final class Client {
     }
 
     private Caller addTrader() throws InterruptedException {
-        Caller caller = operator.add(prefix + "-" + traderCount.getAndIncrement(), "trader");
+        return add("", "trader");
+    }
+
+    private Caller add(String suffix, String role) throws InterruptedException {
+        Caller caller = operator.add(prefix + "-" + traderCount.getAndIncrement() + suffix, role);
         everyone.add(caller);
         return caller;
     }

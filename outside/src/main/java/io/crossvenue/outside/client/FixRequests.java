@@ -15,7 +15,7 @@ final class FixRequests {
     static Message newOrder(Terms terms) {
         Message message = request("D", terms.clientOrderId(), terms);
         message.setString(762, terms.outcome().toUpperCase(Locale.ROOT));
-        message.setChar(40, '2');
+        message.setChar(40, terms.stopPrice() == null ? '2' : '4');
         message.setDecimal(44, terms.limit());
         message.setChar(
                 59,
@@ -32,6 +32,13 @@ final class FixRequests {
         if (terms.postOnly() != null) {
             message.setChar(18, '6');
         }
+        if (terms.reduceOnly() != null) {
+            message.setChar(77, 'C');
+        }
+        set(message, 1, terms.account());
+        set(message, 99, terms.stopPrice());
+        set(message, 111, terms.displaySize());
+        set(message, 20120, terms.sliceMs());
         return message;
     }
 
@@ -47,9 +54,16 @@ final class FixRequests {
         message.setString(11, clOrdId);
         message.setString(55, terms.contract());
         message.setChar(54, terms.buys() ? '1' : '2');
-        message.setString(38, Long.toString(terms.size()));
+        set(message, 38, terms.amount() == null ? terms.size() : null);
+        set(message, 152, terms.amount());
         message.setUtcTimeStamp(60, LocalDateTime.now(ZoneOffset.UTC), true);
         return message;
+    }
+
+    private static void set(Message message, int tag, @Nullable Object value) {
+        if (value != null) {
+            message.setString(tag, value.toString());
+        }
     }
 
     private static void setTime(Message message, int tag, @Nullable String time) {

@@ -16,6 +16,9 @@ import java.util.concurrent.atomic.AtomicInteger;
 /** Draws orders around the latest books, so that most trade, many rest, and some meet the desk's own. */
 final class OrderDraw {
     private static final BigDecimal CENT = new BigDecimal("0.01");
+    /** The name of every broker ends in this. */
+    static final String BROKER = "-broker";
+
     private static final int LEVELS_KEPT = 12;
 
     private record Levels(List<Book.Level> bids, List<Book.Level> asks) {}
@@ -68,6 +71,29 @@ final class OrderDraw {
                 null);
     }
 
+    /** The same, but perhaps in dollars, a close, an iceberg, sliced or a stop. */
+    Terms varied(String trader) {
+        Terms terms = ofCustomer(trader, next(trader));
+        if (terms.timeInForce().equals("ioc")) {
+            if (terms.buys() && Chance.percent(40)) {
+                return terms.spending(CENT.multiply(BigDecimal.valueOf(Chance.between(20, 50 * (int) terms.size()))));
+            }
+            return Chance.percent(25) ? terms.closing() : terms;
+        } else if (terms.postOnly() != null || terms.size() < 100) {
+            return terms;
+        }
+        int cents = terms.limit().movePointRight(2).intValue();
+        return terms.worked(
+                Chance.percent(20) ? Long.valueOf(Chance.between(10, (int) terms.size() / 2)) : null,
+                terms.expireAt() != null && Chance.percent(20) ? Long.valueOf(Chance.between(1000, 3000)) : null,
+                Chance.percent(15) ? price(cents + Chance.between(-3, 3)) : null);
+    }
+
+    /** A broker has so few customers that they often meet each other, and themselves. */
+    private static Terms ofCustomer(String trader, Terms terms) {
+        return trader.endsWith(BROKER) ? terms.forCustomer(Chance.oneOf(List.of("ann", "bob", "zoé"))) : terms;
+    }
+
     /** A bid that is too low to trade. */
     Terms lowBid(String trader, long size, String timeInForce) {
         return new Terms(
@@ -101,19 +127,21 @@ final class OrderDraw {
         String contract = Chance.oneOf(options.contracts);
         boolean buy = Chance.percent(50);
         int cents = bidCents.getOrDefault(contract, 50) + (buy ? -1 : 1) * Chance.between(1, 6);
-        return new Terms(
-                nextId(trader),
-                contract,
-                buy ? "buy" : "sell",
-                "yes",
-                Chance.between(1000, 3000),
-                price(Math.max(5, Math.min(95, cents))),
-                "gtc",
-                null,
-                null,
-                null,
-                null,
-                null);
+        return ofCustomer(
+                trader,
+                new Terms(
+                        nextId(trader),
+                        contract,
+                        buy ? "buy" : "sell",
+                        "yes",
+                        Chance.between(1000, 3000),
+                        price(Math.max(5, Math.min(95, cents))),
+                        "gtc",
+                        null,
+                        null,
+                        null,
+                        null,
+                        null));
     }
 
     /** The accent is one byte over FIX and two over HTTP, and must be the same letter on both. */

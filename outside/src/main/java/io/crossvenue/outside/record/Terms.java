@@ -1,5 +1,6 @@
 package io.crossvenue.outside.record;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.math.BigDecimal;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -10,16 +11,57 @@ public record Terms(
         String contract,
         String side,
         String outcome,
-        long size,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) long size,
         BigDecimal limit,
         String timeInForce,
         @Nullable String expireAt,
         @Nullable String enterBy,
         @Nullable List<String> venues,
         @Nullable Boolean postOnly,
-        @Nullable String lease) {
+        @Nullable String lease,
+        @Nullable String account,
+        @Nullable BigDecimal amount,
+        @Nullable Boolean reduceOnly,
+        @Nullable Long displaySize,
+        @Nullable Long sliceMs,
+        @Nullable BigDecimal stopPrice) {
     /** The length of every lease in a run. */
     public static final int LEASE_MS = 2_000;
+
+    /** With none of the terms after {@code lease}. */
+    public Terms(
+            String clientOrderId,
+            String contract,
+            String side,
+            String outcome,
+            long size,
+            BigDecimal limit,
+            String timeInForce,
+            @Nullable String expireAt,
+            @Nullable String enterBy,
+            @Nullable List<String> venues,
+            @Nullable Boolean postOnly,
+            @Nullable String lease) {
+        this(
+                clientOrderId,
+                contract,
+                side,
+                outcome,
+                size,
+                limit,
+                timeInForce,
+                expireAt,
+                enterBy,
+                venues,
+                postOnly,
+                lease,
+                null,
+                null,
+                null,
+                null,
+                null,
+                null);
+    }
 
     public Terms withSize(long other) {
         return new Terms(
@@ -34,7 +76,13 @@ public record Terms(
                 enterBy,
                 venues,
                 postOnly,
-                lease);
+                lease,
+                account,
+                null,
+                reduceOnly,
+                displaySize,
+                sliceMs,
+                stopPrice);
     }
 
     public Terms under(String name) {
@@ -50,7 +98,101 @@ public record Terms(
                 enterBy,
                 venues,
                 postOnly,
-                name);
+                name,
+                account,
+                amount,
+                reduceOnly,
+                displaySize,
+                sliceMs,
+                stopPrice);
+    }
+
+    public Terms forCustomer(String name) {
+        return new Terms(
+                clientOrderId,
+                contract,
+                side,
+                outcome,
+                size,
+                limit,
+                timeInForce,
+                expireAt,
+                enterBy,
+                venues,
+                postOnly,
+                lease,
+                name,
+                amount,
+                reduceOnly,
+                displaySize,
+                sliceMs,
+                stopPrice);
+    }
+
+    public Terms spending(BigDecimal dollars) {
+        return new Terms(
+                clientOrderId,
+                contract,
+                side,
+                outcome,
+                0,
+                limit,
+                timeInForce,
+                expireAt,
+                enterBy,
+                venues,
+                postOnly,
+                lease,
+                account,
+                dollars,
+                reduceOnly,
+                displaySize,
+                sliceMs,
+                stopPrice);
+    }
+
+    public Terms closing() {
+        return new Terms(
+                clientOrderId,
+                contract,
+                side,
+                outcome,
+                size,
+                limit,
+                timeInForce,
+                expireAt,
+                enterBy,
+                venues,
+                postOnly,
+                lease,
+                account,
+                amount,
+                true,
+                displaySize,
+                sliceMs,
+                stopPrice);
+    }
+
+    public Terms worked(@Nullable Long display, @Nullable Long slice, @Nullable BigDecimal stop) {
+        return new Terms(
+                clientOrderId,
+                contract,
+                side,
+                outcome,
+                size,
+                limit,
+                timeInForce,
+                expireAt,
+                enterBy,
+                venues,
+                postOnly,
+                lease,
+                account,
+                amount,
+                reduceOnly,
+                display,
+                slice,
+                stop);
     }
 
     public boolean buys() {

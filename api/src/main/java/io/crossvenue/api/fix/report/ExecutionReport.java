@@ -112,8 +112,8 @@ public record ExecutionReport(
                 .text(Tag.PRICE, Dollars.priceText(terms.limit()))
                 .character(Tag.TIME_IN_FORCE, Codes.of(terms.timeInForce()));
         if (terms.inDollars()) {
- out.text(Tag.CASH_ORDER_QTY, Dollars.moneyText(terms.amountMicros()));
- }
+            out.text(Tag.CASH_ORDER_QTY, Dollars.moneyText(terms.amountMicros()));
+        }
         if (terms.expireAtMicros() != 0) {
             out.micros(Tag.EXPIRE_TIME, terms.expireAtMicros());
         }

@@ -46,7 +46,7 @@ public record OrderFields(
                 message.has(Tag.TIME_IN_FORCE) ? message.oneOf(Tag.TIME_IN_FORCE, Codes.TIMES_IN_FORCE) : 0,
                 message.optionalText(Tag.SECURITY_SUB_TYPE),
                 message.has(Tag.ORDER_QTY) ? message.decimal(Tag.ORDER_QTY) : null,
- message.has(Tag.CASH_ORDER_QTY) ? message.decimal(Tag.CASH_ORDER_QTY) : null,
+                message.has(Tag.CASH_ORDER_QTY) ? message.decimal(Tag.CASH_ORDER_QTY) : null,
                 message.has(Tag.PRICE) ? message.decimal(Tag.PRICE) : null,
                 message.has(Tag.EXPIRE_TIME) ? message.micros(Tag.EXPIRE_TIME) : 0,
                 Instructions.read(message),
@@ -57,7 +57,7 @@ public record OrderFields(
     public Terms terms() {
         checkKind();
         Refusal.require(size != null || amount != null, "OrderQty(38) is required");
-Refusal.require(size == null || amount == null, "give OrderQty(38) or CashOrderQty(152), not both");
+        Refusal.require(size == null || amount == null, "give OrderQty(38) or CashOrderQty(152), not both");
         Refusal.require(limit != null, "Price(44) is required");
         Refusal.require(
                 (orderType == Codes.STOP_LIMIT) == (instructions.stopPrice() != null),
@@ -67,13 +67,13 @@ Refusal.require(size == null || amount == null, "give OrderQty(38) or CashOrderQ
                 (lasting == TimeInForce.GTD) == (expireAtMicros != 0),
                 "ExpireTime(126) is required when TimeInForce(59) is 6, and not allowed otherwise");
         Terms terms = new Terms(
-                        buyOrSell(),
-                        yesOrNo(),
-                        hundredths(),
-                        limitPrice(),
-                        lasting,
-                        expireAtMicros,
-                        instructions.over(OrderOptions.NONE));
+                buyOrSell(),
+                yesOrNo(),
+                hundredths(),
+                limitPrice(),
+                lasting,
+                expireAtMicros,
+                instructions.over(OrderOptions.NONE));
         return (amount == null ? terms : terms.withAmount(Dollars.micros("CashOrderQty(152)", amount))).checked();
     }
 

@@ -47,7 +47,9 @@ record Spending(Proposals proposals, Liquidity liquidity, Colleagues colleagues)
 
     /** Whether the order has bought something, and its rest could not even buy size that others have claimed. */
     boolean usedUp(Order order) {
-        if (order.stop() != null || order.fills().isEmpty() || !order.unsettledChildren().isEmpty()) {
+        if (order.stop() != null
+                || order.fills().isEmpty()
+                || !order.unsettledChildren().isEmpty()) {
             return false;
         }
         Terms terms = order.terms();
@@ -66,7 +68,9 @@ record Spending(Proposals proposals, Liquidity liquidity, Colleagues colleagues)
         }
         // With nothing on show, what it last paid stands in.
         Fill last = order.fills().get(order.fills().size() - 1);
-        return shown || micros < Sizes.valueMicros(last.price(), Sizes.ONE) + Sizes.eachMicros(last.feeMicros(), last.size());
+        return shown
+                || micros
+                        < Sizes.valueMicros(last.price(), Sizes.ONE) + Sizes.eachMicros(last.feeMicros(), last.size());
     }
 
     /**
@@ -105,7 +109,8 @@ record Spending(Proposals proposals, Liquidity liquidity, Colleagues colleagues)
         }
         // The rest may wait for size that is in doubt or coming back, as any order's would.
         long rest = Sizes.roundDown(left / terms.limit(), Sizes.ONE);
-        return total + Math.min(Sizes.roundDown(room - total, Sizes.ONE), total == 0 ? Math.max(Sizes.ONE, rest) : rest);
+        return total
+                + Math.min(Sizes.roundDown(room - total, Sizes.ONE), total == 0 ? Math.max(Sizes.ONE, rest) : rest);
     }
 
     private static int cheapest(List<Offer> offers, int[] next) {
@@ -148,9 +153,13 @@ record Spending(Proposals proposals, Liquidity liquidity, Colleagues colleagues)
             Part part = part(leg, terms, take.price(), leg.size(), left);
             if (part.size >= least(leg.rules())) {
                 left -= part.micros;
-                steps.add(part.size == leg.size()
-                        ? take
-                        : new PlanStep.Take(Planner.split(List.of(leg), Side.BUY, part.size).get(0), terms));
+                steps.add(
+                        part.size == leg.size()
+                                ? take
+                                : new PlanStep.Take(
+                                        Planner.split(List.of(leg), Side.BUY, part.size)
+                                                .get(0),
+                                        terms));
             }
         }
         return steps;
@@ -162,7 +171,8 @@ record Spending(Proposals proposals, Liquidity liquidity, Colleagues colleagues)
         return order == null
                 ? taker.terms().amountMicros()
                 : Amounts.freeMicros(order, child -> worstEach(order, child))
-                        - Sizes.valueMicros(order.terms().limit(), taker.work().waiting.blockedSize());
+                        - Sizes.valueMicros(
+                                order.terms().limit(), taker.work().waiting.blockedSize());
     }
 
     private int worstEach(Order order, Intent child) {
@@ -180,8 +190,13 @@ record Spending(Proposals proposals, Liquidity liquidity, Colleagues colleagues)
         Order order = taker.order();
         Terms terms = taker.terms();
         return order == null
-                ? Math.max(terms.size(), Amounts.sizeMax(ledger, taker.trader(), taker.position(ledger.desk()), terms, 0))
-                : Math.max(0, Amounts.sizeMax(ledger, order) - order.reserved() - taker.work().waiting.blockedSize());
+                ? Math.max(
+                        terms.size(), Amounts.sizeMax(ledger, taker.trader(), taker.position(ledger.desk()), terms, 0))
+                : Math.max(
+                        0,
+                        Amounts.sizeMax(ledger, order)
+                                - order.reserved()
+                                - taker.work().waiting.blockedSize());
     }
 
     private int cheapestShown(Taker taker) {

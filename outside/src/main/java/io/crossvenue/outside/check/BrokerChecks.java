@@ -1,0 +1,101 @@
+package io.crossvenue.outside.check;
+
+import io.crossvenue.outside.record.OrderView;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+
+/** What a broker relies on, by the venues' records: amounts, closes, and who trades with whom. */
+final class BrokerChecks {
+    private BrokerChecks() {}
+
+    static void amountKept(History history, Tally tally) {
+        for (OrderHistory order : history.entered()) {
+            BigDecimal amount = order.terms.amount();
+            if (amount == null) {
+                continue;
+            }
+            BigDecimal rest = order.inOwnTerms(order.venueFills()).stream()
+                    .map(fill -> fill.price()
+                            .multiply(BigDecimal.valueOf(fill.size()))
+                            .add(fill.fee()))
+                    .reduce(amount, BigDecimal::subtract);
+            tally.expect(rest.signum() >= 0, "spent more than its amount", order, rest);
+            OrderView closing = order.closing;
+            if (closing != null && closing.status().equals("filled")) {
+                tally.expect(
+                        closing.filled() > 0 && rest.compareTo(order.terms.limit()) < 0,
+                        "filled with money left for a contract",
+                        order,
+                        rest);
+            }
+        }
+    }
+
+    /** A router may not yet have heard of a bust, so one counts only in a close's favour. */
+    static void closesStopAtFlat(History history, Tally tally) {
+        Map<List<String>, List<OrderHistory>> byPosition = history.entered().stream()
+                .collect(Collectors.groupingBy(order -> List.of(
+                        order.intent.trader(),
+                        Objects.requireNonNullElse(order.terms.account(), ""),
+                        order.terms.contract())));
+        for (List<OrderHistory> orders : byPosition.values()) {
+            List<VenueChild> all =
+                    orders.stream().flatMap(order -> order.children.stream()).toList();
+            for (OrderHistory order : orders) {
+                for (VenueChild close : order.terms.reduceOnly() == null ? List.<VenueChild>of() : order.children) {
+                    for (VenueChild.Line fill : close.fills) {
+                        long left = all.stream()
+                                .mapToLong(other -> closable(close, other, fill.t()))
+                                .sum();
+                        tally.expect(left >= 0, "closed past flat", order, close, left);
+                    }
+                }
+            }
+        }
+    }
+
+    private static long closable(VenueChild close, VenueChild other, long time) {
+        if (!other.venue.equals(close.venue)) {
+            return 0;
+        }
+        long filled = sizeBy(other.fills, time);
+        return other.order.side().equals(close.order.side()) ? sizeBy(other.busts, time) - filled : filled;
+    }
+
+    private static long sizeBy(List<VenueChild.Line> lines, long time) {
+        return lines.stream()
+                .filter(line -> line.t() <= time)
+                .mapToLong(VenueChild.Line::size)
+                .sum();
+    }
+
+    static void noSelfTrade(History history, Tally tally) {
+        for (OrderHistory order : history.entered()) {
+            String customer =
+                    order.terms.account() == null ? null : order.intent.trader() + "/" + order.terms.account();
+            for (VenueChild child : order.children) {
+                tally.expect(
+                        !child.accountsApart || Objects.equals(customer, child.order.account()),
+                        "named another account",
+                        order,
+                        child);
+            }
+        }
+        for (VenueChild child : history.venues.children) {
+            for (VenueChild.Line fill : child.fills) {
+                String against = fill.against();
+                if (against != null) {
+                    tally.expect(
+                            history.venues.of(against.substring(0, against.lastIndexOf('-'))).stream()
+                                    .anyMatch(other -> other.order.id().equals(against) && other.strangerTo(child)),
+                            "traded with itself or the desk",
+                            child,
+                            against);
+                }
+            }
+        }
+    }
+}
