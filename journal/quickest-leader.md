@@ -60,3 +60,8 @@ The second version still kept the lead for the 20 s of a run on a noisy machine,
 
 Counting a second twice exposed an older flaw. An idle log's figure was 0, which passed for the quickest disk. With every disk at 300 ms and few entries, the leader synced in a second in which a follower did not, and three such seconds moved the lead to an equally slow router.
 `ContractLifeTest` failed on that. The router that would take over is now judged by its disk's last figure. The leader is still judged by the present second, so one slow sync on an idle desk moves nothing.
+
+## Trouble that strikes all at once
+
+A router compares its own figures with others' that are up to a second older. When every link slowed at once, it seemed for one second to be 40 ms slower than the rest, and that second counted twice. After 3 s of lesser trouble, that moved the lead for nothing.
+`QuickestLeaderTest.theLeadStaysIfAllAreAsFarOrTheTroubleIsBrief` showed it once a change to the start had shifted its timing. Now only the second such second in a row counts twice, so a very slow leader is still found in three.
