@@ -99,6 +99,19 @@ public record LedgerState(
     }
 
     public LedgerState with(List<Order> others, PositionState held) {
+        return with(others, held, true);
+    }
+
+    /** The parts with a row for each FIX session or contract. */
+    public List<List<?>> tables() {
+        return List.of(sessions, markets, epochs, listingChecks);
+    }
+
+    public LedgerState withoutTables() {
+        return with(orders, positions, false);
+    }
+
+    private LedgerState with(List<Order> others, PositionState held, boolean tables) {
         return new LedgerState(
                 lastNumber,
                 version,
@@ -110,18 +123,18 @@ public record LedgerState(
                 clockMicros,
                 wholeDesk,
                 staging,
-                sessions,
+                tables ? sessions : List.of(),
                 history,
                 followUps,
                 tombstones,
                 kills,
                 rules,
                 stops,
-                markets,
+                tables ? markets : List.of(),
                 refusedNames,
                 cancels,
-                epochs,
-                listingChecks,
+                tables ? epochs : List.of(),
+                tables ? listingChecks : List.of(),
                 versionGaps,
                 held,
                 alertKinds);

@@ -1,5 +1,7 @@
 package io.crossvenue.router.shard.replica;
 
+import java.util.HashMap;
+import java.util.Map;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.ledger.LedgerState;
 import io.crossvenue.core.ledger.OrderImage;
@@ -10,10 +12,11 @@ import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
 
 /**
- * A hash of a ledger: the sum of one for each order, each row of the desk's large tables, and each other part. Open orders and
+ * A hash of a ledger: the sum of one for each order, each row of its large tables, and each other part. Open orders and
  * those rows cost nothing until they change. The hash depends on the state alone, not on whether that came from a snapshot or from the log. Used on one thread.
  */
 final class StateHash {
+    private final Map<Integer, Rows> tables = new HashMap<>();
     private OrderImage orders = OrderImage.EMPTY;
     private long[] bySlot = {};
     private Desk desk = Desk.EMPTY;
@@ -27,9 +30,9 @@ final class StateHash {
             bySlot = Arrays.copyOf(bySlot, 2 * newOrders.slots());
         }
         newOrders.forEachChangeSince(orders, (bytes, slot) -> {
-            long hash = ofBytes(bytes, 0, bytes.length);
-            ordersHash += hash - bySlot[slot];
-            bySlot[slot] = hash;
+            long now = ofBytes(bytes, 0, bytes.length);
+            ordersHash += now - bySlot[slot];
+            bySlot[slot] = now;
         });
         orders = newOrders;
         if (!newDesk.equals(desk)) {
@@ -40,7 +43,33 @@ final class StateHash {
         }
         long[] ended = {0};
         newOrders.forEachEnded((bytes, start, length) -> ended[0] += ofBytes(bytes, start, length));
-        return ordersHash + ended[0] + deskHash + rowsHash + of(rest);
+        long hash = ordersHash + ended[0] + deskHash + rowsHash + of(rest.withoutTables());
+        for (int i = 0; i < rest.tables().size(); i++) {
+            hash += tables.computeIfAbsent(i, first -> new Rows()).update(rest.tables().get(i));
+        }
+        return hash;
+    }
+
+    /** The hash of a list of immutable rows. It encodes only those that were not in their places the last time. */
+    static final class Rows {
+        private List<?> last = List.of();
+        private long[] hashes = {};
+
+        @SuppressWarnings("ReferenceEquality") // Comparing the rows themselves would read them all.
+        long update(List<?> rows) {
+            if (hashes.length < rows.size()) {
+                hashes = Arrays.copyOf(hashes, 2 * rows.size());
+            }
+            long hash = 0;
+            for (int i = 0; i < rows.size(); i++) {
+                if (i >= last.size() || last.get(i) != rows.get(i)) {
+                    hashes[i] = of(rows.get(i));
+                }
+                hash = 31 * hash + hashes[i];
+            }
+            last = rows;
+            return hash;
+        }
     }
 
     private static long of(Object value) {

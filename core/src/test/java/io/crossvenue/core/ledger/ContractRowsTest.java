@@ -1,0 +1,34 @@
+package io.crossvenue.core.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class ContractRowsTest {
+    @Test
+    void itKeepsTheRowsAndTheOrderOfALinkedMap() {
+        Random random = new Random(1);
+        Map<String, Integer> plain = new LinkedHashMap<>();
+        ContractRows<Integer> rows = new ContractRows<>();
+        for (int step = 0; step < 3_000; step++) {
+            String contract = "C" + random.nextInt(30);
+            if (random.nextBoolean()) {
+                plain.put(contract, step);
+                rows.put(contract, step);
+            } else {
+                plain.remove(contract);
+                rows.remove(contract);
+            }
+            ContractRows<Integer> copy = new ContractRows<>();
+            copy.copyFrom(rows);
+            rows = copy;
+
+            assertThat(rows.all()).isEqualTo(List.copyOf(plain.values()));
+            assertThat(rows.get(contract)).isEqualTo(plain.get(contract));
+        }
+    }
+}
