@@ -18,6 +18,7 @@ final class NoticeFormat {
     private static final int SHED = 7;
     private static final int REFUSED = 8;
     private static final int DISMISSED = 9;
+    private static final int BOOK = 10;
 
     private NoticeFormat() {}
 
@@ -53,6 +54,8 @@ final class NoticeFormat {
             out.code(DISMISSED)
                     .list(dismissed.places(), (to, place) -> to.number(place))
                     .flag(dismissed.manyOverdue());
+        } else if (notice instanceof Notice.BookIs is) {
+            new BookFormat().write(out.code(BOOK), is.book());
         } else {
             return false;
         }
@@ -71,6 +74,7 @@ final class NoticeFormat {
             case CONFIRMED -> new Notice.Confirmed(id, in.number(), CallFormat.desk(in));
             case DESK_AT -> new Notice.DeskAt(id, CallFormat.desk(in));
             case DISMISSED -> new Notice.Dismissed(id, in.list(ByteReader::intNumber), in.flag());
+            case BOOK -> new Notice.BookIs(id, new BookFormat().read(in));
             case SHED -> new Notice.Shed(id);
             case REFUSED -> new Notice.Refused(id, RefusalCode.valueOf(in.text()), in.text());
             default -> throw new EncodingException("a notice is unknown");
