@@ -47,7 +47,10 @@ final class BookFormat {
 
     private void row(ByteWriter out, MergedBook.Row row) {
         Level level = row.level();
-        venue(out, level.venue()).signed(level.price()).signed(level.netMicros()).signed(level.size());
+        venue(out, level.venue())
+                .signed(level.price())
+                .signed(level.netMicros())
+                .signed(level.size());
         price(out.signed(row.own()), row.limitToTake());
     }
 

@@ -1,13 +1,13 @@
 package io.crossvenue.router.shard.replica;
 
-import java.util.HashMap;
-import java.util.Map;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.ledger.LedgerState;
 import io.crossvenue.core.ledger.OrderImage;
 import io.crossvenue.router.Codec;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
 
@@ -45,7 +45,8 @@ final class StateHash {
         newOrders.forEachEnded((bytes, start, length) -> ended[0] += ofBytes(bytes, start, length));
         long hash = ordersHash + ended[0] + deskHash + rowsHash + of(rest.withoutTables());
         for (int i = 0; i < rest.tables().size(); i++) {
-            hash += tables.computeIfAbsent(i, first -> new Rows()).update(rest.tables().get(i));
+            hash += tables.computeIfAbsent(i, first -> new Rows())
+                    .update(rest.tables().get(i));
         }
         return hash;
     }
