@@ -1,5 +1,6 @@
 package io.crossvenue.labcli;
 
+import io.crossvenue.lab.audit.Audit;
 import io.crossvenue.lab.breakdown.Breakdown;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -30,10 +31,13 @@ final class BreakdownCommand implements Callable<Integer> {
                     "A column for each of these spans, in seconds after the warm-up. Default: one for the whole run.")
     List<String> parts = new ArrayList<>();
 
+    @Option(names = "--clock-slack-ms", paramLabel = "N", description = "As for audit.")
+    long clockSlackMs;
+
     @Override
     public Integer call() throws IOException {
         List<Breakdown.Part> columns = parts.stream().map(Breakdown.Part::parse).toList();
-        Breakdown breakdown = new Breakdown(folder);
+        Breakdown breakdown = new Breakdown(folder, new Audit.Options(false, clockSlackMs * 1000));
         PrintWriter out = spec.commandLine().getOut();
         out.print(breakdown.table(columns));
         out.flush();

@@ -36,8 +36,8 @@ public final class Audit {
         return of(folder, options, found, bytesPerPile());
     }
 
-    public static Report traced(Path folder, OrderTrace.Listener listener) {
-        return of(folder, Options.STRICT, new Violations(), bytesPerPile(), listener);
+    public static Report traced(Path folder, Options options, OrderTrace.Listener listener) {
+        return of(folder, options, new Violations(), bytesPerPile(), listener);
     }
 
     static Report of(Path folder, Options options, Violations found, long bytesPerPile) {

@@ -28,8 +28,8 @@ public final class Breakdown {
     private final ThreadRows threadRows;
 
     /** Audits the run again, because the audit is what joins the traders' records to the venues'. */
-    public Breakdown(Path folder) throws IOException {
-        report = Audit.traced(folder, traces);
+    public Breakdown(Path folder, Audit.Options options) throws IOException {
+        report = Audit.traced(folder, options, traces);
         LeaderHistory leaders = LeaderHistory.of(folder.resolve("logs"));
         delays = new Delays(traces.orders, leaders);
         threads = threads(folder.resolve(ThreadSecond.FILE));

@@ -27,6 +27,9 @@ public final class JsonCalls {
 
     private final HttpClient client;
 
+    /** A body that is sent as it is. */
+    record Csv(String text) {}
+
     public JsonCalls() {
         client = builder().build();
     }
@@ -60,6 +63,8 @@ public final class JsonCalls {
         }
         if (body == null) {
             request.method(method, HttpRequest.BodyPublishers.noBody());
+        } else if (body instanceof Csv csv) {
+            request.header("Content-Type", "text/csv").method(method, HttpRequest.BodyPublishers.ofString(csv.text()));
         } else {
             request.header("Content-Type", "application/json")
                     .method(

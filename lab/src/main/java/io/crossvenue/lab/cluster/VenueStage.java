@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Plays events on real venues, through their control APIs. It adds shards if it has an operator, and of the routers' other events only says what was due. */
@@ -76,10 +77,10 @@ public class VenueStage implements Timetable.Stage {
         inTurn(
                 "the placement",
                 () -> by.insist("POST", "placement", Map.of("shards", Map.of("total", added.shard() + 1))));
-        added.names()
-                .forEach(name -> inTurn(
-                        "the placement",
-                        () -> by.insist("PATCH", "contracts/" + name, Map.of("shard", added.shard()))));
+        JsonCalls.Csv sheet = new JsonCalls.Csv(added.names().stream()
+                .map(name -> name + "," + added.shard() + "\n")
+                .collect(Collectors.joining("", "name,shard\n", "")));
+        inTurn("the placement", () -> by.insist("POST", "contracts", sheet));
     }
 
     @Override

@@ -128,7 +128,7 @@ class BreakdownTest {
     }
 
     private List<String> table(String... parts) throws IOException {
-        return new Breakdown(run.writeTo(folder))
+        return new Breakdown(run.writeTo(folder), Audit.Options.STRICT)
                 .table(Stream.of(parts).map(Breakdown.Part::parse).toList())
                 .lines()
                 .map(row -> row.replaceAll(" +", " "))
