@@ -32,6 +32,9 @@ public final class RestingPlacement {
     /** A customer rests where other customers can reach it, if it can rest there at all. */
     private static final long MEETS_STRANGERS_MICROS = 10_000_000;
 
+    /** What a venue loses for each second, after the first, that a kill switch would need to cancel the desk's children there. */
+    private static final long BACKLOG_MICROS_PER_SEC = 10_000;
+
     private static final int CENT = Dollars.ONE / 100;
 
     private final Liquidity liquidity;
@@ -211,7 +214,10 @@ public final class RestingPlacement {
         long front = side.cost(queue.depth() > 0 ? queue.price(0) : side == Side.BUY ? 0 : Dollars.ONE);
         boolean blocked =
                 liquidity.own(book).meets(side.opposite(), (int) side.cost(Math.min(front, side.cost(yesPrice))));
+        // A child behind the best price loses little by resting elsewhere.
+        double backlogSec = side.cost(yesPrice) < front ? liquidity.gateway(book).cancelAllSec() : 0;
         return liquidity.netCost(book, side, yesPrice)
+                - (long) (BACKLOG_MICROS_PER_SEC * Math.max(0, backlogSec - 1))
                 - front * Dollars.MICROS_PER_PRICE_UNIT
                 + (blocked ? ALREADY_BLOCKED_MICROS : 0);
     }

@@ -45,6 +45,9 @@
  *
  * <h2>Resting</h2>
  *
+ * <p>A remainder rests where it stands furthest ahead of the best price on its side. Where it would stand behind that
+ * price, a venue counts a cent worse for each second, after the first, that cancelling all its children would take.
+ *
  * <p>A resting child is cancelled if it breaks its order's terms, or to do better: for example, to take free size of at
  * least a twentieth of its own. It rests again once less than that is left. After eight moves in a contract, smaller
  * size than half of a child's own waits for the next round, which comes four times a second.
