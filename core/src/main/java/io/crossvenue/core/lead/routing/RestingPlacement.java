@@ -219,7 +219,6 @@ public final class RestingPlacement {
         return liquidity.netCost(book, side, yesPrice)
                 - (long) (BACKLOG_MICROS_PER_SEC * Math.max(0, backlogSec - 1))
                 - front * Dollars.MICROS_PER_PRICE_UNIT
-                - liquidity.tripNs(book) / 1_000
                 + (blocked ? ALREADY_BLOCKED_MICROS : 0);
     }
 }
