@@ -73,7 +73,7 @@ record PlanRunner(
 
     private boolean takesLong(PlanStep step) {
         return step instanceof PlanStep.Take take
-                ? PayForSpeed.slow(liquidity.gateway(take.leg().book()).timing().roundTripNs(0.5), 0)
+                ? liquidity.tripNs(take.leg().book()) > 14_000_000
                 : step instanceof PlanStep.Wait wait && !wait.wanted().isEmpty();
     }
 
