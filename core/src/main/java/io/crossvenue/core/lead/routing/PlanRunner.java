@@ -73,7 +73,7 @@ record PlanRunner(
 
     private boolean takesLong(PlanStep step) {
         return step instanceof PlanStep.Take take
-                ? liquidity.tripNs(take.leg().book()) > 14_000_000
+                ? PayForSpeed.slow(liquidity.gateway(take.leg().book()).timing().roundTripNs(0.5), 0)
                 : step instanceof PlanStep.Wait wait && !wait.wanted().isEmpty();
     }
 
