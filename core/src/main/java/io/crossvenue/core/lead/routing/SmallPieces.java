@@ -13,7 +13,7 @@ import java.util.List;
  */
 final class SmallPieces {
     /** A piece is small if the order lacks this many times as much. */
-    private static final int DIVISOR = 1;
+    private static final int DIVISOR = 5;
 
     private SmallPieces() {}
 
