@@ -37,7 +37,7 @@ public record Moves(
         Time time,
         Consumer<RoutingEvent> events) {
     /** A resting child gives up its place in the queue only for this share of its size or more. */
-    private static final int MOVE_SHARE_DIVISOR = 8;
+    private static final int MOVE_SHARE_DIVISOR = 20;
     /** And for this share while many of its contract's orders are moving. */
     private static final int CROWD_SHARE_DIVISOR = 2;
 
