@@ -3,10 +3,10 @@ package io.crossvenue.core.lead;
 import static io.crossvenue.core.lead.TestOrders.terms;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossvenue.core.Fees;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.VenueTerms;
-import io.crossvenue.core.Fees;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.TimeInForce;

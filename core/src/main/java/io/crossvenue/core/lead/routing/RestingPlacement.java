@@ -215,7 +215,8 @@ public final class RestingPlacement {
         boolean blocked =
                 liquidity.own(book).meets(side.opposite(), (int) side.cost(Math.min(front, side.cost(yesPrice))));
         // A child behind the best price loses little by resting elsewhere.
-        double backlogSec = side.cost(yesPrice) < front ? liquidity.gateway(book).cancelAllSec() : 0;
+        double backlogSec =
+                side.cost(yesPrice) < front ? liquidity.gateway(book).cancelAllSec() : 0;
         return liquidity.netCost(book, side, yesPrice)
                 - (long) (BACKLOG_MICROS_PER_SEC * Math.max(0, backlogSec - 1))
                 - front * Dollars.MICROS_PER_PRICE_UNIT
