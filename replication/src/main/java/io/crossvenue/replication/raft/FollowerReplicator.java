@@ -107,7 +107,8 @@ final class FollowerReplicator {
             sendNew(nowNs);
             catchingUp = nextIndex <= node.last().index();
         }
-        if (queryRoundSent < node.queryRound()) {
+        // Entries carry the question too. A majority can do without a follower whose entries are held.
+        if (heldNs <= 0 && queryRoundSent < node.queryRound()) {
             heartbeat();
         }
         return heldNs > 0 ? heldNs : tellCommit(nowNs);
@@ -194,7 +195,6 @@ final class FollowerReplicator {
     }
 
     void heartbeat() {
-        queryRoundSent = node.queryRound();
         send(base(), List.of());
     }
 
@@ -208,6 +208,7 @@ final class FollowerReplicator {
     }
 
     private void send(Position base, List<RaftEntry> entries) {
+        queryRoundSent = node.queryRound();
         commitIndexSent = Math.min(node.commitIndex(), base.index() + entries.size());
         links.send(
                 follower,

@@ -57,6 +57,11 @@ final class EntryTimer {
         return leftNs > 0 ? Math.min(leftNs, load.turnNs()) : 0;
     }
 
+    /** Whether a busy leader is about to propose, at the end of its cycle. */
+    boolean proposesThisCycle() {
+        return waiting && dueNs - proposedNs <= load.cycleNs();
+    }
+
     private long cycleLeftNs(long atNs) {
         return proposedNs + load.cycleNs() - atNs;
     }
