@@ -42,6 +42,7 @@ final class ProbeThread {
         ApiThread own = CompletableFuture.supplyAsync(() -> parts.apiThreads().apply(eventLoop), eventLoop)
                 .join();
         loop = own.loop();
+        loop.restBetweenTurns(Loop.Rest.NONE); // Probes come singly, so a rest would only add a wake-up to each.
         readClock = own.readClock();
         status = new StatusCalls(own, apiThreads, parts.local(), parts.metrics());
         lastReady = new LastReady(loop::nowNs);
