@@ -35,16 +35,11 @@ final class AuditBacklog {
 
     /** One sender's entries, and the time that the writer has spent on its last ones. */
     static final class Sender implements Comparable<Sender> {
-        final String name;
         private final Queue<AuditEntry> entries = new ArrayDeque<>(2);
         private long bytes;
         private long spentNs;
         private long arrival;
         private boolean served;
-
-        private Sender(String name) {
-            this.name = name;
-        }
 
         /** Some texts take far longer to search for keys than others of their size. Call it before asking for the next batch. */
         void charge(long ns) {
@@ -61,7 +56,7 @@ final class AuditBacklog {
 
     /** Returns whether the entry was taken, whole or shortened. */
     synchronized boolean offer(String name, AuditEntry whole) {
-        Sender sender = senders.computeIfAbsent(name, Sender::new);
+        Sender sender = senders.computeIfAbsent(name, first -> new Sender());
         AuditEntry entry = sender.bytes + weight(whole) <= freeBytes / WHOLE_SHARE
                 ? whole
                 : whole.details().shorten(whole);

@@ -9,6 +9,7 @@ import io.crossvenue.core.desk.Trader;
  * One line of the audit trail, before it is written.
  *
  * @param desk it tells whose the key is, and which words are keys
+ * @param sender as {@link #senderOf} gives it
  * @param usedKey the key that the connection last gave, which is only for hiding it
  * @param bytes about how much memory the details hold
  */
@@ -17,6 +18,7 @@ public record AuditEntry(
         String event,
         Desk desk,
         String keyHash,
+        String sender,
         String usedKey,
         String address,
         int bytes,
@@ -35,27 +37,26 @@ public record AuditEntry(
     }
 
     public AuditEntry with(int otherBytes, Details otherDetails) {
-        return new AuditEntry(atMicros, event, desk, keyHash, usedKey, address, otherBytes, otherDetails);
+        return new AuditEntry(atMicros, event, desk, keyHash, sender, usedKey, address, otherBytes, otherDetails);
     }
 
     /** Whether the desk can tell whose the key is or was. */
     public boolean knowsKey() {
-        return !sender().isEmpty() || desk.revoked(keyHash);
+        return !sender.isEmpty() || desk.revoked(keyHash);
     }
 
     /** Empty if the request had no valid key. */
-    String sender() {
+    public static String senderOf(String keyHash, Desk desk) {
         Trader trader = desk.traderWithKeyHash(keyHash);
         return trader != null ? trader.name() : keyHash.equals(RESCUE_KEY) ? RESCUE_KEY : "";
     }
 
-    /** @param sender as {@link #sender} gave it */
-    void write(JsonOut out, String sender, KeyScrubber keys) {
+    void write(JsonOut out, KeyScrubber keys) {
         keys.noteUse(usedKey, desk);
         out.time("time", atMicros).text("event", event).textIfAny("trader", sender);
         if (!keyHash.isEmpty()
                 && !keyHash.equals(RESCUE_KEY)
-                && (!sender.isEmpty() || knowsKey() || desk.revision() == 0)) {
+                && (knowsKey() || desk.revision() == 0)) {
             out.text("keyId", DeskJson.keyId(keyHash));
         }
         details.write(out.text("address", address), (text, pasted) -> keys.scrub(text, pasted, desk));

@@ -219,7 +219,7 @@ public final class AuditFiles implements AuditTrail, AutoCloseable {
         }
         long startNs = nowNs.getAsLong();
         for (AuditBacklog.Turn turn : entries) {
-            lines.add(turn, (out, each) -> each.entry().write(out, each.sender().name, keys));
+            lines.add(turn, (out, each) -> each.entry().write(out, keys));
             long endNs = nowNs.getAsLong();
             turn.sender().charge(endNs - startNs);
             startNs = endNs;

@@ -4,7 +4,6 @@ import io.crossvenue.config.Keys;
 import io.crossvenue.core.desk.Desk;
 import java.util.BitSet;
 import java.util.HashSet;
-import java.util.HexFormat;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
@@ -23,6 +22,13 @@ final class KeyScrubber {
             Pattern.compile("(\"key(?:Hash)?\"\\s*:\\s*\")(?:\\\\[^\1]|[^\"\\\\\1])++");
 
     private static final int USED_MAX = 100_000;
+
+    /** A table, because a test for a digit and then for a letter would be mispredicted at every other place of a key. */
+    private static final boolean[] ISSUED_DIGITS = new boolean['f' + 1];
+
+    static {
+        "0123456789abcdef".chars().forEach(digit -> ISSUED_DIGITS[digit] = true);
+    }
 
     private final Set<String> usedHashes = new HashSet<>();
     private final KeyPrints used = new KeyPrints();
@@ -46,10 +52,14 @@ final class KeyScrubber {
     /** It is asked for every line, and {@link #ISSUED_KEY} would take as long as the rest of one. */
     private static boolean isIssued(String key) {
         int at = ISSUED_PREFIX.length();
-        while (at < key.length() && HexFormat.isHexDigit(key.charAt(at)) && !Character.isUpperCase(key.charAt(at))) {
+        while (at < key.length() && isIssuedDigit(key.charAt(at))) {
             at++;
         }
         return at == key.length() && at >= ISSUED_PREFIX.length() + ISSUED_DIGITS_MIN && key.startsWith(ISSUED_PREFIX);
+    }
+
+    private static boolean isIssuedDigit(char character) {
+        return character < ISSUED_DIGITS.length && ISSUED_DIGITS[character];
     }
 
     String scrub(String text, Desk desk) {

@@ -4,6 +4,9 @@ import io.crossvenue.config.Keys;
 
 /** Finds the parts of a text that are long enough to hold a key, in time that is linear in its length. */
 final class TextParts {
+    /** One bit for each of these characters. */
+    private static final long VALUE_ENDS = 1L << '"' | 1L << '\1' | 1L << '=' | 1L << '\'' | 1L << '&';
+
     /** Hears where a part begins and ends. */
     interface Visitor {
         void visit(int from, int to);
@@ -15,7 +18,12 @@ final class TextParts {
     static void eachWord(String text, Visitor visitor) {
         boolean json = isJson(text);
         for (int from = 0; from + Keys.LENGTH_MIN <= text.length(); ) {
-            int to = from;
+            // Most fields of a FIX message are short, and looking back from a key's length passes them with few reads.
+            int to = json ? from : afterLastInvisible(text, from);
+            if (to > from) {
+                from = to;
+                continue;
+            }
             int characters = 0;
             for (; to < text.length() && isVisible(text.charAt(to)); to++, characters++) {
                 char next = text.charAt(to);
@@ -35,16 +43,33 @@ final class TextParts {
 
     /** A value of JSON, of a URL's query or of a FIX message, or one that a refusal quotes. It may have spaces. */
     static void eachValue(String text, Visitor visitor) {
-        int from = 0;
-        for (int at = 0; at <= text.length(); at++) {
-            char next = at < text.length() ? text.charAt(at) : '"';
-            if (next == '"' || next == '\1' || next == '=' || next == '\'' || next == '&') {
-                if (at - from >= Keys.LENGTH_MIN) {
-                    visitor.visit(from, at);
-                }
-                from = at + 1;
+        for (int from = 0; from + Keys.LENGTH_MIN <= text.length(); ) {
+            int end = from + Keys.LENGTH_MIN - 1;
+            while (end >= from && !endsAValue(text.charAt(end))) {
+                end--;
             }
+            if (end < from) {
+                end = from + Keys.LENGTH_MIN;
+                while (end < text.length() && !endsAValue(text.charAt(end))) {
+                    end++;
+                }
+                visitor.visit(from, end);
+            }
+            from = end + 1;
         }
+    }
+
+    private static boolean endsAValue(char character) {
+        return character < Long.SIZE && (VALUE_ENDS >>> character & 1) != 0;
+    }
+
+    /** Among the characters that a shortest key at this place would take. If all are visible, it is the same place. */
+    private static int afterLastInvisible(String text, int from) {
+        int after = from + Keys.LENGTH_MIN;
+        while (after > from && isVisible(text.charAt(after - 1))) {
+            after--;
+        }
+        return after;
     }
 
     private static boolean isVisible(char character) {

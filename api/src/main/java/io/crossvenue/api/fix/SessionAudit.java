@@ -4,11 +4,14 @@ import io.crossvenue.api.ApiThread;
 import io.crossvenue.api.audit.AuditEntry;
 import io.crossvenue.api.audit.Scrubber;
 import io.crossvenue.api.fix.session.AcceptorSession;
+import io.crossvenue.core.desk.Desk;
 import io.crossvenue.fix.FixFields;
 import io.crossvenue.fix.Tag;
 import io.crossvenue.router.front.Front;
+import java.lang.ref.WeakReference;
 import java.nio.charset.StandardCharsets;
-import java.util.regex.Matcher;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.regex.Pattern;
 
 /** Puts one FIX connection's changes in the audit trail, and from the first of them on, the messages that may answer one. */
@@ -17,7 +20,6 @@ final class SessionAudit {
     private static final String ANSWERS = "389jr";
     private static final int NEW_PASSWORD = 925;
     private static final String TEXT_FIELD = "\1" + Tag.TEXT + "=";
-    private static final Pattern TEXT = Pattern.compile("(?<=(?:^|\1)" + Tag.TEXT + "=)[^\1]+");
     private static final Pattern QUOTATION = Pattern.compile("(?<!\\w)'(?:.*'|.*)", Pattern.DOTALL);
 
     /** A Text is cut between characters, which have up to four bytes. */
@@ -28,6 +30,11 @@ final class SessionAudit {
     private final String key;
     private final String keyHash;
     private boolean anyChange;
+
+    /** Whose the key is at this desk, which an idle session must not keep alive. */
+    private String sender = "";
+
+    private WeakReference<Desk> senderAt = new WeakReference<>(Desk.EMPTY);
 
     SessionAudit(ApiThread apiThread, String address, String key, String keyHash) {
         this.apiThread = apiThread;
@@ -55,9 +62,14 @@ final class SessionAudit {
 
     private void add(String event, int bytes, AuditEntry.Details details) {
         Front front = apiThread.front();
+        Desk desk = front.desk();
+        if (!senderAt.refersTo(desk)) {
+            sender = AuditEntry.senderOf(keyHash, desk);
+            senderAt = new WeakReference<>(desk);
+        }
         apiThread
                 .audit()
-                .add(new AuditEntry(front.clockMicros(), event, front.desk(), keyHash, key, address, bytes, details));
+                .add(new AuditEntry(front.clockMicros(), event, desk, keyHash, sender, key, address, bytes, details));
     }
 
     private static String scrubbed(String message, boolean ours, Scrubber scrub) {
@@ -87,15 +99,27 @@ final class SessionAudit {
     private static String answer(String type, byte[] fields, Scrubber scrub) {
         String message = "35=" + type + "\1" + new String(fields, StandardCharsets.UTF_8);
         String scrubbed = scrubbed(message, true, scrub);
-        if (!scrubbed.contains(TEXT_FIELD)) {
-            return shown(scrubbed);
+        List<String> texts = textsOf(scrubbed);
+        boolean full = !texts.isEmpty()
+                && fields.length >= FULL_TEXT_BYTES
+                && textsOf("\1" + new String(fields, StandardCharsets.ISO_8859_1)).stream()
+                        .anyMatch(text -> text.length() >= FULL_TEXT_BYTES);
+        for (String text : texts) {
+            if (full || text.indexOf('\'') >= 0) {
+                String whole = full ? text.substring(0, text.lastIndexOf(' ') + 1) + "..." : text;
+                scrubbed = scrubbed.replace(
+                        TEXT_FIELD + text, TEXT_FIELD + QUOTATION.matcher(whole).replaceFirst("'...'"));
+            }
         }
-        boolean full = TEXT.matcher(new String(fields, StandardCharsets.ISO_8859_1))
-                .results()
-                .anyMatch(text -> text.group().length() >= FULL_TEXT_BYTES);
-        return shown(TEXT.matcher(scrubbed).replaceAll(text -> {
-            String whole = full ? text.group().substring(0, text.group().lastIndexOf(' ') + 1) + "..." : text.group();
-            return Matcher.quoteReplacement(QUOTATION.matcher(whole).replaceFirst("'...'"));
-        }));
+        return shown(scrubbed);
+    }
+
+    private static List<String> textsOf(String answer) {
+        List<String> texts = new ArrayList<>();
+        for (int at = answer.indexOf(TEXT_FIELD); at >= 0; at = answer.indexOf(TEXT_FIELD, at + 1)) {
+            int end = answer.indexOf('\1', at + 1);
+            texts.add(answer.substring(at + TEXT_FIELD.length(), end < 0 ? answer.length() : end));
+        }
+        return texts;
     }
 }

@@ -8,7 +8,7 @@ import io.crossvenue.api.json.Words;
 import io.crossvenue.config.Times;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
-import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * An HTTP request and its answer, for the audit trail.
@@ -24,7 +24,7 @@ record AuditedRequest(String method, String uri, byte[] terms, HttpAnswer answer
     private static final List<String> TIME_FIELDS = List.of("\"enterBy\":", "\"expireAt\":");
 
     /** No other field of an answer is kept. The rest would be long, and one holds a new key. */
-    private static final Set<String> KEPT = Set.of(
+    private static final List<String> KEPT = List.of(
             "status",
             "code",
             "orderId",
@@ -36,6 +36,9 @@ record AuditedRequest(String method, String uri, byte[] terms, HttpAnswer answer
             "amend",
             "submit",
             "order");
+
+    private static final List<String> KEPT_WITH_DETAIL =
+            Stream.concat(KEPT.stream(), Stream.of("detail")).toList();
 
     @Override
     public AuditEntry shorten(AuditEntry whole) {
@@ -79,11 +82,7 @@ record AuditedRequest(String method, String uri, byte[] terms, HttpAnswer answer
         return pasted;
     }
 
-    private static boolean keeps(String field, boolean withDetail) {
-        return field.equals("detail") ? withDetail : KEPT.contains(field);
-    }
-
     private String gistOfAnswer(boolean withDetail) {
-        return JsonGist.of(answer.body(), field -> keeps(field, withDetail));
+        return JsonGist.of(answer.body(), withDetail ? KEPT_WITH_DETAIL : KEPT);
     }
 }

@@ -42,6 +42,7 @@ final class RequestRecords {
         /** It still has a key that the request revokes. */
         private final Desk deskOnArrival;
 
+        private final String senderOnArrival;
         private final Consumer<AuditEntry> finish;
         private HttpAnswer answer = UNANSWERED;
 
@@ -54,16 +55,17 @@ final class RequestRecords {
             address = from.address();
             this.keyHash = keyHash;
             deskOnArrival = desk;
-            finish = apiThread.audit().open(entry(HTTP, desk));
+            senderOnArrival = AuditEntry.senderOf(keyHash, desk);
+            finish = apiThread.audit().open(entry(HTTP, desk, senderOnArrival));
         }
 
         void answered(HttpAnswer given) {
             answer = given;
-            AuditEntry entry = entry(HTTP, deskOnArrival);
+            AuditEntry entry = entry(HTTP, deskOnArrival, senderOnArrival);
             int bytes =
                     uri.length() + body.length + usedKey.length() + given.body().length();
             boolean unchecked = !entry.knowsKey() && (deskOnArrival.revision() == 0 || given.status() == 503);
-            finish.accept(unchecked ? entry("http-unchecked", deskOnArrival) : entry);
+            finish.accept(unchecked ? entry("http-unchecked", deskOnArrival, senderOnArrival) : entry);
             if (unchecked && waitingBytes + bytes <= WAITING_BYTES_MAX) {
                 waitingBytes += bytes;
                 awaitDesk(bytes, LOOKS_MAX);
@@ -73,7 +75,8 @@ final class RequestRecords {
         }
 
         private void awaitDesk(int bytes, int looksLeft) {
-            AuditEntry entry = entry(HTTP, apiThread.front().desk());
+            Desk desk = apiThread.front().desk();
+            AuditEntry entry = entry(HTTP, desk, AuditEntry.senderOf(keyHash, desk));
             boolean checked = entry.desk().revision() > 0
                     && (entry.knowsKey() || apiThread.front().ready());
             if (checked) {
@@ -86,14 +89,13 @@ final class RequestRecords {
             }
         }
 
-        private AuditEntry entry(String event, Desk desk) {
-            AuditedRequest details = details(desk);
-            return new AuditEntry(arrivedMicros, event, desk, keyHash, usedKey, address, details.bytes(), details);
+        private AuditEntry entry(String event, Desk desk, String sender) {
+            AuditedRequest details = details(desk, !sender.isEmpty());
+            return new AuditEntry(arrivedMicros, event, desk, keyHash, sender, usedKey, address, details.bytes(), details);
         }
 
         /** With no desk, nobody can tell which words are keys, so none of the client's are kept. */
-        private AuditedRequest details(Desk desk) {
-            boolean valid = desk.traderWithKeyHash(keyHash) != null || keyHash.equals(AuditEntry.RESCUE_KEY);
+        private AuditedRequest details(Desk desk, boolean valid) {
             return desk.revision() == 0 && !valid
                     ? new AuditedRequest(method, operationId, new byte[0], answer, false)
                     : new AuditedRequest(method, uri, valid ? body : new byte[0], answer, keepsDetail);

@@ -2,7 +2,7 @@ package io.crossvenue.api.json;
 
 import io.vertx.core.buffer.Buffer;
 import java.nio.charset.StandardCharsets;
-import java.util.function.Predicate;
+import java.util.List;
 
 /** Cuts an object that {@link JsonOut} has written down to a few of its fields. It is no parser of others' JSON. */
 public final class JsonGist {
@@ -10,20 +10,20 @@ public final class JsonGist {
     private static final String LAST_READ = "createdAt";
 
     private final byte[] json;
-    private final Predicate<String> keeps;
+    private final List<String> names;
     /** What is kept moves to the front of the array, and ends here. */
     private int kept;
 
     private int at;
 
-    private JsonGist(byte[] json, Predicate<String> keeps) {
+    private JsonGist(byte[] json, List<String> names) {
         this.json = json;
-        this.keeps = keeps;
+        this.names = names;
     }
 
     /** Keeps the fields with these names, at any depth, as long as those around them are kept too. */
-    public static String of(Buffer rendered, Predicate<String> keeps) {
-        JsonGist gist = new JsonGist(rendered.getBytes(), keeps);
+    public static String of(Buffer rendered, List<String> names) {
+        JsonGist gist = new JsonGist(rendered.getBytes(), names);
         gist.copyValue(true);
         return new String(gist.json, 0, gist.kept, StandardCharsets.UTF_8);
     }
@@ -51,10 +51,10 @@ public final class JsonGist {
             at += json[at] == ',' ? 1 : 0;
             int from = at;
             skipText();
-            String name = new String(json, from + 1, at++ - from - 2, StandardCharsets.ISO_8859_1);
-            if (outermost && name.equals(LAST_READ)) {
+            int length = at++ - from - 2;
+            if (outermost && spells(LAST_READ, from + 1, length)) {
                 break;
-            } else if (keeps.test(name)) {
+            } else if (spellsAName(from + 1, length)) {
                 if (kept > empty) {
                     json[kept++] = ',';
                 }
@@ -66,6 +66,23 @@ public final class JsonGist {
         }
         json[kept++] = '}';
         at++;
+    }
+
+    private boolean spellsAName(int from, int length) {
+        for (int i = 0; i < names.size(); i++) {
+            if (spells(names.get(i), from, length)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean spells(String name, int from, int length) {
+        boolean same = name.length() == length;
+        for (int i = 0; same && i < length; i++) {
+            same = json[from + i] == name.charAt(i);
+        }
+        return same;
     }
 
     private void keep(int from) {

@@ -20,9 +20,10 @@ class AuditBacklogTest {
         StringBuilder turns = new StringBuilder();
 
         for (int turn = 0; turn < 12; turn++) {
-            AuditBacklog.Sender sender = backlog.nextBatch().get(0).sender();
-            sender.charge(sender.name.equals(SLOW) ? 95 : 10);
-            turns.append(sender.name.equals(SLOW) ? 'S' : 'q');
+            AuditBacklog.Turn first = backlog.nextBatch().get(0);
+            boolean slow = first.entry().sender().equals(SLOW);
+            first.sender().charge(slow ? 95 : 10);
+            turns.append(slow ? 'S' : 'q');
         }
 
         assertThat(turns).hasToString("SqqqqqqqqqqS");
@@ -44,6 +45,6 @@ class AuditBacklogTest {
     }
 
     private void offerABatch(String sender) {
-        backlog.offer(sender, new AuditEntry(0, "http", Desk.EMPTY, sender, "", "", 64 << 10, (out, scrub) -> {}));
+        backlog.offer(sender, new AuditEntry(0, "http", Desk.EMPTY, sender, sender, "", "", 64 << 10, (out, scrub) -> {}));
     }
 }

@@ -3,6 +3,7 @@ package io.crossvenue.api.json;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.vertx.core.buffer.Buffer;
+import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -17,7 +18,7 @@ class JsonGistTest {
                     {"k":1,"createdAt":2,"kk":3}                    | {"k":1}
                     """)
     void onlyTheNamedFieldsAreKept(String json, String gist) {
-        assertThat(JsonGist.of(Buffer.buffer(json), name -> name.startsWith("k")))
+        assertThat(JsonGist.of(Buffer.buffer(json), List.of("k", "kk")))
                 .isEqualTo(gist);
     }
 }
