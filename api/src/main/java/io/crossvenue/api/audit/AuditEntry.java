@@ -54,9 +54,7 @@ public record AuditEntry(
     void write(JsonOut out, KeyScrubber keys) {
         keys.noteUse(usedKey, desk);
         out.time("time", atMicros).text("event", event).textIfAny("trader", sender);
-        if (!keyHash.isEmpty()
-                && !keyHash.equals(RESCUE_KEY)
-                && (knowsKey() || desk.revision() == 0)) {
+        if (!keyHash.isEmpty() && !keyHash.equals(RESCUE_KEY) && (knowsKey() || desk.revision() == 0)) {
             out.text("keyId", DeskJson.keyId(keyHash));
         }
         details.write(out.text("address", address), (text, pasted) -> keys.scrub(text, pasted, desk));

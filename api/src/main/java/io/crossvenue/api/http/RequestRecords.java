@@ -91,7 +91,8 @@ final class RequestRecords {
 
         private AuditEntry entry(String event, Desk desk, String sender) {
             AuditedRequest details = details(desk, !sender.isEmpty());
-            return new AuditEntry(arrivedMicros, event, desk, keyHash, sender, usedKey, address, details.bytes(), details);
+            return new AuditEntry(
+                    arrivedMicros, event, desk, keyHash, sender, usedKey, address, details.bytes(), details);
         }
 
         /** With no desk, nobody can tell which words are keys, so none of the client's are kept. */

@@ -45,6 +45,7 @@ class AuditBacklogTest {
     }
 
     private void offerABatch(String sender) {
-        backlog.offer(sender, new AuditEntry(0, "http", Desk.EMPTY, sender, sender, "", "", 64 << 10, (out, scrub) -> {}));
+        backlog.offer(
+                sender, new AuditEntry(0, "http", Desk.EMPTY, sender, sender, "", "", 64 << 10, (out, scrub) -> {}));
     }
 }

@@ -137,8 +137,16 @@ class AuditFilesTest {
             CompletableFuture<Boolean> resumed = stall(trail);
             for (int n = 0; n < 200_000; n++) {
                 String hash = traders.get(n % flooders).keyHashes().get(0);
-                trail.add(
-                        new AuditEntry(DAY, "http", desk, hash, AuditEntry.senderOf(hash, desk), "", "", n < 1_000 ? 60_000 : 500, (out, scrub) -> {}));
+                trail.add(new AuditEntry(
+                        DAY,
+                        "http",
+                        desk,
+                        hash,
+                        AuditEntry.senderOf(hash, desk),
+                        "",
+                        "",
+                        n < 1_000 ? 60_000 : 500,
+                        (out, scrub) -> {}));
             }
             IntStream.range(0, 40).forEach(n -> trail.add(entry(KEY, 1_000, "anns order")));
             resumed.complete(true);
@@ -155,7 +163,16 @@ class AuditFilesTest {
         try (AuditFiles trail = open(ROOMY)) {
             CompletableFuture<Boolean> resumed = stall(trail);
             IntStream.range(0, 1_000).forEach(n -> trail.add(entry(KEY, 0, "flood")));
-            trail.add(new AuditEntry(DAY, "http", DESK, AuditEntry.RESCUE_KEY, AuditEntry.senderOf(AuditEntry.RESCUE_KEY, DESK), "", "", 0, (out, scrub) -> {}));
+            trail.add(new AuditEntry(
+                    DAY,
+                    "http",
+                    DESK,
+                    AuditEntry.RESCUE_KEY,
+                    AuditEntry.senderOf(AuditEntry.RESCUE_KEY, DESK),
+                    "",
+                    "",
+                    0,
+                    (out, scrub) -> {}));
             resumed.complete(true);
             await("1970-01-02", AuditEntry.RESCUE_KEY);
         }
@@ -207,10 +224,19 @@ class AuditFilesTest {
     private static CompletableFuture<Boolean> stall(AuditFiles trail) {
         CompletableFuture<Boolean> stalled = new CompletableFuture<>();
         CompletableFuture<Boolean> resumed = new CompletableFuture<>();
-        trail.add(new AuditEntry(DAY, "http", DESK, Keys.hash(KEY), AuditEntry.senderOf(Keys.hash(KEY), DESK), KEY, "", 0, (out, scrub) -> {
-            stalled.complete(true);
-            resumed.join();
-        }));
+        trail.add(new AuditEntry(
+                DAY,
+                "http",
+                DESK,
+                Keys.hash(KEY),
+                AuditEntry.senderOf(Keys.hash(KEY), DESK),
+                KEY,
+                "",
+                0,
+                (out, scrub) -> {
+                    stalled.complete(true);
+                    resumed.join();
+                }));
         stalled.join();
         return resumed;
     }
@@ -221,7 +247,8 @@ class AuditFilesTest {
         try (AuditFiles trail = open(ROOMY)) {
             for (int n = 0; n < 2; n++) {
                 CompletableFuture<Boolean> tried = new CompletableFuture<>();
-                trail.add(new AuditEntry(DAY, "try" + n, DESK, "", "", "", "", 0, (out, scrub) -> tried.complete(true)));
+                trail.add(
+                        new AuditEntry(DAY, "try" + n, DESK, "", "", "", "", 0, (out, scrub) -> tried.complete(true)));
                 tried.join();
             }
             Files.delete(home.resolve("audit"));

@@ -18,7 +18,6 @@ class JsonGistTest {
                     {"k":1,"createdAt":2,"kk":3}                    | {"k":1}
                     """)
     void onlyTheNamedFieldsAreKept(String json, String gist) {
-        assertThat(JsonGist.of(Buffer.buffer(json), List.of("k", "kk")))
-                .isEqualTo(gist);
+        assertThat(JsonGist.of(Buffer.buffer(json), List.of("k", "kk"))).isEqualTo(gist);
     }
 }
