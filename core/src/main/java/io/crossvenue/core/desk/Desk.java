@@ -411,7 +411,7 @@ public final class Desk {
             return limits;
         }
         // The desk's message rate is meant for one person or program, and a broker speaks for many.
-        return known.limits().orElse(known.broker() ? limits.withoutMessageRate() : limits);
+        return known.limits().orElse(known.broker() ? limits.forBrokers() : limits);
     }
 
     public boolean isBroker(String trader) {

@@ -84,7 +84,7 @@ public final class Closable {
     private static Map<String, UnsettledChildren.Total> unsettled(Ledger ledger, PositionKey key, Side side) {
         return ledger.orders()
                 .indexesOf(Holders.trader(key.holder()))
-                .unsettled()
+                .unsettled(key)
                 .byVenue(key, side);
     }
 

@@ -1,5 +1,6 @@
 package io.crossvenue.core.ledger;
 
+import java.util.function.LongConsumer;
 import io.crossvenue.core.Fingerprint;
 import io.crossvenue.core.order.OrderKey;
 
@@ -37,6 +38,15 @@ final class KeyHashes {
             }
         }
         return found;
+    }
+
+    /** Gives every number with this hash, in no order. */
+    void forEach(long hash, LongConsumer numbers) {
+        for (int at = home(hash); pairs[at + 1] != 0; at = next(at)) {
+            if (pairs[at] == hash) {
+                numbers.accept(pairs[at + 1]);
+            }
+        }
     }
 
     void add(long hash, long number) {

@@ -1,5 +1,7 @@
 package io.crossvenue.core.ledger;
 
+import io.crossvenue.core.order.PositionKey;
+import io.crossvenue.core.order.Holders;
 import io.crossvenue.core.format.OrderFormat;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Order;
@@ -46,6 +48,9 @@ public final class TraderOrders {
     /** Null until a reduce-only order first needs them. */
     private @Nullable UnsettledChildren unsettled;
 
+    /** Null unless the trader has had an order as a broker. */
+    private @Nullable OpenOrdersOfCustomers customers;
+
     /** The open orders that name each lease. Null until one of the trader's leases first lapses. */
     private @Nullable Map<String, SortedLongs> byLease;
 
@@ -65,6 +70,7 @@ public final class TraderOrders {
         byCancel = other.byCancel;
         shared = true;
         other.shared = true;
+        customers = other.customers == null ? null : new OpenOrdersOfCustomers(table, other.customers);
         exposures = other.exposures == null ? null : other.exposures.copy();
     }
 
@@ -81,8 +87,11 @@ public final class TraderOrders {
                 .mapToObj(each -> table.get(index.get(each)));
     }
 
-    UnsettledChildren unsettled() {
-        if (unsettled == null) {
+    /** Totals that cover this position. */
+    UnsettledChildren unsettled(PositionKey position) {
+        if (Holders.isCustomer(position.holder())) {
+            return customers == null ? new UnsettledChildren() : customers.unsettled(position);
+        } else if (unsettled == null) {
             UnsettledChildren built = new UnsettledChildren();
             below(Long.MAX_VALUE, true).forEach(order -> built.put(null, order));
             unsettled = built;
@@ -171,6 +180,10 @@ public final class TraderOrders {
         if (old == null || old.isFinal() != order.isFinal()) {
             byNumber.put(number, order.isFinal() ? FINISHED : OPEN);
             indexLease(order);
+        }
+        if (order.forCustomer()) {
+            customers = customers == null ? new OpenOrdersOfCustomers(table) : customers;
+            customers.put(old, order);
         }
         if (unsettled != null) {
             unsettled.put(old, order);

@@ -33,6 +33,10 @@ final class UnsettledChildren {
         return totals.getOrDefault(new PositionSide(position, yesSide), Map.of());
     }
 
+    boolean isEmpty() {
+        return totals.isEmpty();
+    }
+
     void put(@Nullable Order old, Order order) {
         if (old != null) {
             count(old, -1);

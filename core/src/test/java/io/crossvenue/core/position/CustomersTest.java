@@ -69,9 +69,9 @@ class CustomersTest {
     }
 
     @Test
-    void onlyItsOwnMessageRateBindsABroker() {
+    void aBrokerHasTenTimesTheDesksMessageRateUnlessItHasItsOwn() {
         assertThat(books.ledger.desk().limitsOf("ann").messagesPerSec()).isPositive();
-        assertThat(books.ledger.desk().limitsOf("B").messagesPerSec()).isZero();
+        assertThat(books.ledger.desk().limitsOf("B").messagesPerSec()).isEqualTo(10 * books.ledger.desk().limits().messagesPerSec());
 
         books.change(new DeskChange.SetLimits("B", new Limits(0, 0, 0, 0, 5_000, 0)));
         assertThat(books.ledger.desk().limitsOf("B").messagesPerSec()).isEqualTo(5_000);

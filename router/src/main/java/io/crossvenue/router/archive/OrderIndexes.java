@@ -21,6 +21,8 @@ import java.util.stream.LongStream;
  * <p>A search looks at the {@link Unindexed} orders first, so it misses none that are written out meanwhile.
  */
 final class OrderIndexes {
+    private static final long LOOK_AHEAD_VERSIONS = 1 << 16;
+
     private static final int RUN_MAX = 128;
 
     private final Tables tables;
@@ -123,11 +125,12 @@ final class OrderIndexes {
         LongStream.Builder inMemory = LongStream.builder();
         recent.versionsOf(trader, inMemory);
         long[] last = {after};
+        LongPredicate superseded = superseded();
         LongPredicate next = version -> {
             if (version <= last[0]) {
                 return true;
             }
-            boolean more = isSuperseded(version) || visitor.test(version);
+            boolean more = superseded.test(version) || visitor.test(version);
             last[0] = more ? version : Long.MAX_VALUE;
             return more;
         };
@@ -139,9 +142,20 @@ final class OrderIndexes {
         visitAll(LongBuffer.wrap(inMemory.build().toArray()), next);
     }
 
-    /** Whether a correction has taken this version's place. */
-    boolean isSuperseded(long version) {
-        return tables.get(Table.GENERAL, Rows.superseded(version)) != null;
+    /** Says of rising versions whether a correction has taken each one's place. Few have, so one look ahead answers for many. */
+    LongPredicate superseded() {
+        long[] noneBelow = {0};
+        return version -> {
+            if (version < noneBelow[0]) {
+                return false;
+            }
+            noneBelow[0] = version + LOOK_AHEAD_VERSIONS;
+            tables.scan(Table.GENERAL, Rows.superseded(version), Rows.superseded(noneBelow[0]), (key, row) -> {
+                noneBelow[0] = Rows.numberIn(key);
+                return false;
+            });
+            return noneBelow[0] == version;
+        };
     }
 
     private static boolean visitAll(LongBuffer versions, LongPredicate visitor) {

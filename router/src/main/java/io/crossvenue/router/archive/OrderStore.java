@@ -1,5 +1,6 @@
 package io.crossvenue.router.archive;
 
+import java.util.function.LongPredicate;
 import io.crossvenue.core.execution.ExecutionQuery;
 import io.crossvenue.core.order.Holding;
 import io.crossvenue.core.order.Order;
@@ -141,9 +142,10 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
     public List<Order> ofTraderAfter(String trader, long afterVersion, int limit) {
         OrderPage page = new OrderPage(limit);
         if (!page.full() && trader.isEmpty()) {
+            LongPredicate superseded = indexes.superseded();
             series.ordersAfter(
                     Math.max(afterVersion, position.removedThrough()),
-                    (row, i) -> indexes.isSuperseded(row.version(i)) || page.add(row.order(i)));
+                    (row, i) -> superseded.test(row.version(i)) || page.add(row.order(i)));
         } else if (!page.full()) {
             indexes.versionsAfter(recent, trader, Math.max(afterVersion, position.removedThrough()), version -> {
                 Order order = at(version);
