@@ -76,7 +76,7 @@ def test_an_order_in_dollars_has_an_amount_and_no_size() -> None:
     cluster = Cluster(1)
 
     async def bot(client: Client) -> None:
-        await client.submit("A", "buy", None, "0.6", amount=20.1)
+        await client.submit("A", "buy", None, "0.6", amount="20.1")
 
     play(cluster, bot)
     assert (cluster.last_order["amount"], cluster.last_order.get("size")) == ("20.1", None)

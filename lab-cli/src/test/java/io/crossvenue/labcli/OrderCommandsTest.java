@@ -30,6 +30,20 @@ class OrderCommandsTest {
     }
 
     @Test
+    void anOrderInDollarsAndItsQuoteBuyWhatTheAmountPaysFor() throws Exception {
+        CLUSTER.setBook("alder", "C9", "0.40 100", "0.50 1000");
+        terminal.await("book C9", "alder 0.50");
+        JsonNode quote = terminal.json("quote buy C9 20usd 0.99 --as T4");
+        String order = terminal.json("buy C9 20usd 0.99 --as T4").path("orderId").asText();
+
+        terminal.await("explain --as T4 " + order, "filled with 38 for 19.67 of 20.00 dollars");
+        assertThat(quote.path("size").asInt()).isEqualTo(38);
+        assertThat(quote.path("spent").asText()).isEqualTo("19.67");
+        assertThat(terminal.refused("sell C9 20usd 0.40 --as T4")).contains("amount is only for an ioc buy");
+        assertThat(terminal.refused("buy C9 twenty 0.40 --as T4")).contains("dollars such as 20usd");
+    }
+
+    @Test
     void aStopWaitsForTheMarketAndThenShowsOnlyItsDisplay() throws Exception {
         CLUSTER.setBook("alder", "C2", "0.50 100", "0.70 100");
         terminal.await("book C2", "alder 0.50");

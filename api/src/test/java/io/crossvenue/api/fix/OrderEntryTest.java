@@ -126,6 +126,9 @@ class OrderEntryTest {
         "59=1, 59=3|111=5, displaySize is only for gtd and gtc",
         "59=1, 59=1|20120=5000, sliceMs is only for gtd",
         "59=1, 59=1|20120=999, sliceMs must be from 1000",
+        "59=1, 59=3|152=20, 'give OrderQty(38) or CashOrderQty(152), not both'",
+        "38=100, 152=20, amount is only for an ioc buy",
+        "38=100, 152=0.001, amount must be from 0.01",
         "59=1, 59=1|110=50, MinQty(110) is not supported",
         "55=RAIN, 55=HAIL, unknown contract 'HAIL'",
         "11=a, 11=aaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaa, ClOrdID must have 1 to 64"

@@ -1,5 +1,8 @@
 package io.crossvenue.core.position;
 
+import io.crossvenue.core.order.Side;
+import io.crossvenue.core.order.PositionKey;
+import io.crossvenue.core.ledger.Closable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -55,6 +58,21 @@ class CustomersTest {
         books.route(books.submit("B/d", "C", -500, false), "alder", 500);
         assertThatThrownBy(() -> books.route(books.submit("B/a", "C", -1, false), "alder", 1))
                 .hasMessageContaining("pass zero");
+    }
+
+    @Test
+    void aCopyOfTheLedgerCountsOnlyThatCustomersOpenChildrenAgainstItsClose() {
+        books.trade("B/a", "C", "alder", 100, 5_000);
+        books.route(books.submit("B/a", "C", -30, false), "alder", 30);
+        books.route(books.submit("B/b", "C", -500, false), "alder", 500);
+        PositionKey position = new PositionKey("B/a", "C");
+        Ledger copy = books.ledger.copy(order -> {});
+
+        assertThat(Closable.onEveryVenue(books.ledger, position, Side.SELL, 0)).containsEntry("alder", 70_00L);
+        books.route(books.submit("B/a", "C", -20, false), "alder", 20);
+
+        assertThat(Closable.onEveryVenue(books.ledger, position, Side.SELL, 0)).containsEntry("alder", 50_00L);
+        assertThat(Closable.onEveryVenue(copy, position, Side.SELL, 0)).containsEntry("alder", 70_00L);
     }
 
     @Test

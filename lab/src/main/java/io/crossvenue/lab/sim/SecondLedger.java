@@ -1,5 +1,8 @@
 package io.crossvenue.lab.sim;
 
+import io.crossvenue.core.position.DeskHolding;
+import java.util.TreeSet;
+import java.util.Set;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.ledger.AppliedEntry;
 import io.crossvenue.core.ledger.Command;
@@ -33,6 +36,9 @@ public final class SecondLedger implements AdoptionCheck {
     private final Ledger second;
     private final EntryEffects effects = new EntryEffects(this::second, alert -> {});
     private long commandsSinceWhole;
+
+    /** The contracts in which customers' orders have changed since then. */
+    private final Set<String> withCustomers = new TreeSet<>();
 
     public SecondLedger(Ledger committed) {
         this.committed = committed;
@@ -73,6 +79,8 @@ public final class SecondLedger implements AdoptionCheck {
                 && commandsSinceWhole >= second.desk().contracts().size()) {
             commandsSinceWhole = 0;
             compare("whole state", ledger -> ledger.frozenState().get());
+            withCustomers.forEach(contract -> compare("desk's position", ledger -> ledger.positions().in(contract)));
+            withCustomers.clear();
         }
     }
 
@@ -87,7 +95,17 @@ public final class SecondLedger implements AdoptionCheck {
         compare("order by key", ledger -> versionOf(ledger.orders().byKey(key)));
         compare("closing orders", ledger -> ledger.orders().closing(PositionKey.of(order)));
         compare("position", ledger -> ledger.positions().of(order.holder(), key.contract()));
+        if (order.forCustomer()) {
+            // Its list of customers is too long to compare after each entry.
+            withCustomers.add(key.contract());
+            compare("desk's sums", ledger -> sums(ledger.positions().in(key.contract())));
+        } else {
         compare("desk's position", ledger -> ledger.positions().in(key.contract()));
+        }
+    }
+
+    private static List<Object> sums(DeskHolding all) {
+        return List.of(all.size(), all.tradable(), all.totals(), all.traders(), all.anyTraded());
     }
 
     private static long versionOf(@Nullable Order order) {
