@@ -79,7 +79,7 @@ def test_an_order_in_dollars_has_an_amount_and_no_size() -> None:
         await client.submit("A", "buy", None, "0.6", amount="20.1")
 
     play(cluster, bot)
-    assert (cluster.last_order["amount"], cluster.last_order.get("size")) == ("20.1", None)
+    assert [(terms["amount"], terms["size"]) for terms in cluster.orders.values()] == [("20.1", None)]
 
 
 def test_a_standing_order_takes_floats_and_leaves_no_old_bid_after_a_bad_number() -> None:

@@ -65,6 +65,7 @@ class Cluster:
             return web.json_response({"code": "id-in-use"}, status=409)
         traded = {"size": 0, "fees": "0", "averageNetPrice": None}
         state = {"orderId": "o1", "outcome": "yes", "status": "working", "filled": 0, "traded": traded, "version": 1}
+        state["size"] = terms["size"] or 0  # An order in dollars gives none.
         self.last_order = terms | state | {"fills": [], "corrections": [], "createdAt": terms["enterBy"]}
         return web.json_response(self.last_order)
 

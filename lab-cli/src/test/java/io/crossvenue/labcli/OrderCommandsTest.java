@@ -34,7 +34,8 @@ class OrderCommandsTest {
         CLUSTER.setBook("alder", "C9", "0.40 100", "0.50 1000");
         terminal.await("book C9", "alder 0.50");
         JsonNode quote = terminal.json("quote buy C9 20usd 0.99 --as T4");
-        String order = terminal.json("buy C9 20usd 0.99 --as T4").path("orderId").asText();
+        String order =
+                terminal.json("buy C9 20usd 0.99 --as T4").path("orderId").asText();
 
         terminal.await("explain --as T4 " + order, "filled with 38 for 19.67 of 20.00 dollars");
         assertThat(quote.path("size").asInt()).isEqualTo(38);

@@ -1,8 +1,8 @@
 package io.crossvenue.core.ledger;
 
-import java.util.function.LongConsumer;
 import io.crossvenue.core.Fingerprint;
 import io.crossvenue.core.order.OrderKey;
+import java.util.function.LongConsumer;
 
 /**
  * One trader's order numbers by the hashes of their keys, in one array with linear probing. A hash only suggests an

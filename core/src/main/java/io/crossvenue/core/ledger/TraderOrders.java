@@ -1,11 +1,11 @@
 package io.crossvenue.core.ledger;
 
-import io.crossvenue.core.order.PositionKey;
-import io.crossvenue.core.order.Holders;
 import io.crossvenue.core.format.OrderFormat;
 import io.crossvenue.core.order.Amendment;
+import io.crossvenue.core.order.Holders;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.core.order.PositionKey;
 import io.crossvenue.core.order.Side;
 import java.util.HashMap;
 import java.util.List;

@@ -1,8 +1,5 @@
 package io.crossvenue.core.position;
 
-import io.crossvenue.core.order.Side;
-import io.crossvenue.core.order.PositionKey;
-import io.crossvenue.core.ledger.Closable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +7,7 @@ import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.DeskCopies;
 import io.crossvenue.core.desk.Limits;
+import io.crossvenue.core.ledger.Closable;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.ledger.LedgerRules;
 import io.crossvenue.core.ledger.PositionCommand;
@@ -17,6 +15,8 @@ import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Listing;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Outcome;
+import io.crossvenue.core.order.PositionKey;
+import io.crossvenue.core.order.Side;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -89,7 +89,8 @@ class CustomersTest {
     @Test
     void aBrokerHasTenTimesTheDesksMessageRateUnlessItHasItsOwn() {
         assertThat(books.ledger.desk().limitsOf("ann").messagesPerSec()).isPositive();
-        assertThat(books.ledger.desk().limitsOf("B").messagesPerSec()).isEqualTo(10 * books.ledger.desk().limits().messagesPerSec());
+        assertThat(books.ledger.desk().limitsOf("B").messagesPerSec())
+                .isEqualTo(10 * books.ledger.desk().limits().messagesPerSec());
 
         books.change(new DeskChange.SetLimits("B", new Limits(0, 0, 0, 0, 5_000, 0)));
         assertThat(books.ledger.desk().limitsOf("B").messagesPerSec()).isEqualTo(5_000);

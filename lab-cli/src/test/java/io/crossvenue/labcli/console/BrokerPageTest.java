@@ -60,15 +60,15 @@ class BrokerPageTest extends ConsoleFixture {
     @Test
     void dollarsInTheSizesFieldAreAnAmountToSpend() {
         offer("alder", "C2", "0.40 500", "0.50 500");
-        browser.signIn(url(0) + "/#trade/C2", CLUSTER.key(2));
-        browser.sees("#ticket-contract", "C2");
+        openContract(0, CLUSTER.key(2), "C2");
 
         browser.type("#ticket [name=size]", "$20", Keys.TAB, "0.55");
         browser.sees("#send", "Buy $20 of YES of C2");
         browser.sees("#preview-body", "38", "19.67");
         browser.press(Keys.ENTER);
 
-        Browser.eventually(() -> assertThat(savedOrders(2).at("/0/spent").asText()).isEqualTo("19.67"));
+        Browser.eventually(
+                () -> assertThat(savedOrders(2).at("/0/spent").asText()).isEqualTo("19.67"));
     }
 
     private void hold(String account, int size) {

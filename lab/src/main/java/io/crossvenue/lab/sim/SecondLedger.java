@@ -1,8 +1,5 @@
 package io.crossvenue.lab.sim;
 
-import io.crossvenue.core.position.DeskHolding;
-import java.util.TreeSet;
-import java.util.Set;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.ledger.AppliedEntry;
 import io.crossvenue.core.ledger.Command;
@@ -12,12 +9,15 @@ import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.PositionKey;
+import io.crossvenue.core.position.DeskHolding;
 import io.crossvenue.router.Codec;
 import io.crossvenue.router.shard.replica.AdoptionCheck;
 import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -79,7 +79,8 @@ public final class SecondLedger implements AdoptionCheck {
                 && commandsSinceWhole >= second.desk().contracts().size()) {
             commandsSinceWhole = 0;
             compare("whole state", ledger -> ledger.frozenState().get());
-            withCustomers.forEach(contract -> compare("desk's position", ledger -> ledger.positions().in(contract)));
+            withCustomers.forEach(contract ->
+                    compare("desk's position", ledger -> ledger.positions().in(contract)));
             withCustomers.clear();
         }
     }
@@ -100,7 +101,7 @@ public final class SecondLedger implements AdoptionCheck {
             withCustomers.add(key.contract());
             compare("desk's sums", ledger -> sums(ledger.positions().in(key.contract())));
         } else {
-        compare("desk's position", ledger -> ledger.positions().in(key.contract()));
+            compare("desk's position", ledger -> ledger.positions().in(key.contract()));
         }
     }
 

@@ -1,6 +1,5 @@
 package io.crossvenue.router.archive;
 
-import java.util.function.LongPredicate;
 import io.crossvenue.core.execution.ExecutionQuery;
 import io.crossvenue.core.order.Holding;
 import io.crossvenue.core.order.Order;
@@ -21,6 +20,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**

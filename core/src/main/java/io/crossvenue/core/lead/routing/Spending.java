@@ -40,6 +40,14 @@ record Spending(Proposals proposals, Liquidity liquidity, Colleagues colleagues)
                 : new TakingPlan(plan.choice, steps, plan.givenUp);
     }
 
+    /** Whether it is an order in dollars whose children hold so much of its money that it needs no plan until one has settled. */
+    boolean awaitsChildren(Order order) {
+        return order.terms().inDollars()
+                && !order.unsettledChildren().isEmpty()
+                && Amounts.freeMicros(order, child -> worstEach(order, child))
+                        < Sizes.valueMicros(order.terms().limit(), Sizes.ONE);
+    }
+
     /** Why an order for which {@link #plan} found no size gets no more. */
     Stop whyNoMore(Taker taker) {
         return room(taker) < Sizes.ONE ? Stop.SIZE_LIMIT : Stop.AMOUNT_TOO_SMALL;
