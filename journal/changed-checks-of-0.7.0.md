@@ -129,3 +129,5 @@ Another, who wrote none of them, read those that `d30918f5` changed to let a rep
 
 The limit on added shards [fell from eight to three](shards.md#a-restore-that-forgets), and the two cases of `AddedShardTest` that stand at the limit moved with it. Another has checked that: both still stood at the limit, so they were as strict. The limit is eight again, and so are they.
 `RandomHistory` now adds `DoubtHashes` to the revisions that open a shard, and draws as before. Nobody else has checked that.
+
+The price check [now leaves out an order that the limit on daily loss stopped](loss-limit.md#under-the-campaigns-faults), and one seed in ten draws that limit. `CampaignTest` plays those seeds on top of its 300. Nobody else has checked that.

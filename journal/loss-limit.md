@@ -30,9 +30,21 @@ A new limit or a lifted breach is read at once, and not at the next second. Othe
 The cost with very many limited traders. Each watching router decodes all their positions once a second on a worker, and the day's start saves one revision with a row for each trader.
 
 ## Under the campaign's faults
-The campaign does not yet draw the limit. With it set by hand, 24 of 24 seeds passed at $150, 29 of 30 at $20, and 39 of 39 at a draw of $20, $150 or $2,000.
-Seed 730115 failed at $20 with `price-passed-over`. An `ioc` order was cancelled 4 ms after it was acknowledged, and its trader's next order was refused for a breach. So the breach very likely cancelled it, rightly.
-The audit excuses a kill switch there, but its records name no breach. It needs them before the campaign can draw the limit. No check of the audit judges a breach itself.
+One seed in ten draws a limit of $20, $150 or $500. `LossCheck` judges it once the traders have left, and then lifts the breaches so that later stories can trade.
+All 120 ordinary seeds from 722001 passed, and six of them ended with a breach. With $50 set on every seed, so did the 60 from 721001, with 264 breaches.
+
+A bug was planted for each of its checks, at $50 on six of those seeds:
+
+| Planted | Found |
+|---|---|
+| A breach needs three times the limit | `breach-missed` on 1 seed. |
+| Half the limit is enough | `breach-invented` on all 6 |
+| The ledger takes new orders during a breach | `breach-ignored` on all 6 |
+
+The check is weak in two ways. It sees a missed breach only if the loss lasts to the end, and it believes the sum that a breach records, since it has no marks for that moment.
+
+**The audit has one new excuse.** Seed 730115 once failed at $20 with `price-passed-over`, for an `ioc` order that was cancelled 4 ms after it was acknowledged, just as its trader breached.
+The price check now leaves out an order that ended with the reason `loss-limit`, and no other. `breach-invented` demands that its trader had a breach.
 
 ## On real processes
 On three routers and two shards, a fall in the market breached a limit of $200. The trader's bid and opening stop were cancelled, and its closing stop stayed. The breach outlasted a restart of all routers, and `admin unkill trader` lifted it.

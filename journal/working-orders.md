@@ -39,6 +39,8 @@ A killed venue's prices still count, because the stop is about the market and no
 
 Over FIX the first reports repeated the user-defined tag 20120, and QuickFIX/J rejected them. They use TargetStrategyParameters instead.
 
+FIX 4.4 has no ExecType for a trigger, so it is a Restated report. Every session must tell it at the same place among fills and replacements, and times cannot order those, so the order stores the version that triggered it.
+
 ## The audit
 A bug was planted in the router for each of the three new checks, on one seed that passes without them:
 
@@ -76,7 +78,7 @@ The real processes shared 12 cores with other builds, at a load of 30 to 45. Not
 
 Two more real runs with the stops collapsed, and each had been disturbed. One at 667 orders a second ran beside a compile and two simulations: its leader waited for a core 73% of the time, and its p99 was 55 s. The plain run before it, without those, had 920 ms.
 The other, at 200, stalled for just the 15 s in which Flight Recorder ran in all three routers, and had a p99 of 16 s. The package `release` had 10 of the leader's 241 samples there.
-So the p99 at the full rate, on real processes and quiet cores, has yet to be measured.
+[Later runs](#why-the-runs-collapsed) found a likelier cause.
 
 **Work that grew with the waiting stops.** Each revision of the desk, and each change of a book's state, had the leader decide for every waiting stop, though nothing could come of it. Those walks now pass such a stop by, unless its contract has closed.
 These are ms of the leader's thread with 100,000 stops in one contract and scripted venues, as the median of five warm rounds of each:
@@ -88,3 +90,48 @@ These are ms of the leader's thread with 100,000 stops in one contract and scrip
 
 A desk that saves results every second would thus have spent a sixth of its leader on stops that did nothing. That does not explain the two collapses, since `desk-peak` does not edit the desk.
 By reading alone: a standby indexes a waiting stop once, a book's change looks only at the nearest, and the pass each second grows with the contracts and not with the stops. A snapshot holds each stop, as it does any open order.
+
+## On quiet cores
+These are three alternating pairs at `0c5d8f96`, on a machine with 32 AMD EPYC cores that ran nothing else. All six audits were clean.
+
+```sh
+./crossvenue run scenarios/desk-peak.yaml --set durationSec=30 --seed 723011
+./crossvenue run scenarios/waiting-stops.yaml --set durationSec=30 --seed 723011
+```
+
+Times are ms to done. A span in bold is one in which stops sent their first children. "Withheld" is how long the cores waited for the host's.
+
+| Seed | | p50 / p99 | p99 of each 10 s | Stops that traded | Refused | Withheld, s |
+|---|---|--:|--:|--:|--:|--:|
+| 723011 | Plain | 188 / 5,499 | 6,938 / 586 / 323 | | 15 | 634 |
+| | Stops | 19.7 / 104 | **130** / 79 / **84** | 1,016 | 0 | 23 |
+| 723012 | Plain | 18.6 / 79 | 79 / 77 / 84 | | 0 | 1 |
+| | Stops | 20.0 / 137 | 86 / **123** / **181** | 3,035 | 0 | 0 |
+| 723013 | Plain | 18.4 / 77 | 86 / 72 / 74 | | 0 | 1 |
+| | Stops | 21.9 / 148 | 81 / **191** / **132** | 5,144 | 0 | 16 |
+
+The first plain run was disturbed, and shows nothing.
+
+**The scenario's p99 misses the target of 10%, by 72% and 92% in the two good pairs.** The wrong guess was that its stops wait. The busiest contracts wander 20 cents in under a minute, and every stop at a price then trades at once.
+In the three spans where all did wait, the p99 was 79, 86 and 81 ms, against 72 to 86 in the six plain spans. The two that have a good partner were 9% above it and 6% below it.
+So waiting costs little, on thin evidence. The scenario was left as it is, and no second design was built.
+
+**10,000 stops that trigger together** were measured again, on three routers, six venues and 12 cores, in three contracts in turn. Times are ms from the call that moved the book, and all went oldest first.
+
+| | First trigger | Last trigger |
+|---|--:|--:|
+| The venue's `partialFill` fault soon emptied the book | 25, 23, 24 | 356, 235, 241 |
+| Without that fault, and all 10,000 filled | 26, 21, 22 | 688, 255, 196 |
+| The same, on cores shared with builds at a load of 105. The third contract ran out of time. | 60, 52 | 3,028, 1,847 |
+
+So the target of a second is met, unless the routers are starved of CPU.
+
+## Why the runs collapsed
+It can still happen. With seed 723001, on 12 cores of a busy host, the leader's thread was 93% busy at the ordinary rate. C0 then fell to its floor, where all its sell stops had been clamped to 0.01.
+About 6,000 of them sent children within four seconds, which is over twice the scenario's whole rate on top of it. For about 10 s new orders took seconds, and 1,542 were refused. The desk then recovered by itself, with no election and a clean audit.
+
+So it is an ordinary overload, by orders that were admitted long before and cannot be refused. The plain run above collapsed in the same way with no stop, when its host withheld CPU.
+Collections paused the routers for under 0.8 s each in 103 s. A profile of the same seed in the simulator has the package `release` at about 6% of the samples in the leader's code, most of it for entering and cancelling the stops.
+The two earlier collapses were not examined for triggers.
+
+**Not fixed.** Spacing the triggers out would break the promise to release 10,000 in a second. Planning new orders ahead of triggered stops would take their prices from the older orders. What is left is to make each order cheaper for the leader.
