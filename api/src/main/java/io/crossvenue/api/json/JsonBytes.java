@@ -18,6 +18,15 @@ final class JsonBytes {
     private static final long YEAR_10000_MICROS = 253_402_300_800_000_000L;
     private static final String HEX = "0123456789ABCDEF";
 
+    /** The characters that stand for themselves in a string. */
+    private static final boolean[] PLAIN = new boolean[0x80];
+
+    static {
+        Arrays.fill(PLAIN, ' ', PLAIN.length, true);
+        PLAIN['"'] = false;
+        PLAIN['\\'] = false;
+    }
+
     private byte[] bytes = new byte[FIRST_BYTES];
     private int end;
     private long second = -1;
@@ -90,22 +99,42 @@ final class JsonBytes {
         end += rendered.length();
     }
 
+    @SuppressWarnings("deprecation") // As in plain.
     void quoted(String text) {
         int length = text.length();
         makeRoom(ESCAPE_BYTES * length + 2);
+        int plain = 0;
+        while (plain < length && isPlain(text.charAt(plain))) {
+            plain++;
+        }
         byte[] into = bytes;
-        int at = end;
-        into[at++] = '"';
-        for (int i = 0; i < length; i++) {
+        into[end] = '"';
+        text.getBytes(0, plain, into, end + 1);
+        int at = plain < length ? escaped(text, plain, end + 1 + plain) : end + 1 + length;
+        into[at] = '"';
+        end = at + 1;
+    }
+
+    private static boolean isPlain(char c) {
+        return c < PLAIN.length && PLAIN[c];
+    }
+
+    /** Writes the rest of a text, and returns where it ends. The audit trail's texts are JSON, and so are full of quotes. */
+    private int escaped(String text, int from, int to) {
+        byte[] into = bytes;
+        int at = to;
+        for (int i = from; i < text.length(); i++) {
             char c = text.charAt(i);
-            if (c >= ' ' && c < 0x80 && c != '"' && c != '\\') {
+            if (isPlain(c)) {
                 into[at++] = (byte) c;
+            } else if (c == '"') {
+                into[at++] = '\\';
+                into[at++] = '"';
             } else {
                 at = unusual(c, at);
             }
         }
-        into[at++] = '"';
-        end = at;
+        return at;
     }
 
     private int unusual(char c, int at) {
