@@ -12,11 +12,11 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Opens and saves traders' FIX sessions, which shard 0 keeps. */
-final class SessionCalls {
+final class FixSessionCalls {
     private final ShardDispatch dispatch;
     private final EpochDelivery epochs;
 
-    SessionCalls(ShardDispatch dispatch, EpochDelivery epochs) {
+    FixSessionCalls(ShardDispatch dispatch, EpochDelivery epochs) {
         this.dispatch = dispatch;
         this.epochs = epochs;
     }
