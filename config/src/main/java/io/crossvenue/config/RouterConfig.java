@@ -221,7 +221,7 @@ public final class RouterConfig {
                 RouterSettings.KEEP_IN_MEMORY_MILLIS,
                 ArchiveOptions.DEFAULT.withRetentionMillis(file.retentionMillis()),
                 AnswerOptions.DEFAULT,
-                Batching.DEFAULT.forRouters(routers().size()));
+                Batching.DEFAULT);
     }
 
     private static String password(Path file) {

@@ -20,11 +20,6 @@ public record Batching(int quietPerSec, int busyPerSec, long cycleMaxNs, int tur
         }
     }
 
-    /** A front sends to every leader in each cycle, so a cluster of six routers or more has cycles twice as long. */
-    public Batching forRouters(int routers) {
-        return routers < 6 ? this : new Batching(quietPerSec, busyPerSec, 2 * cycleMaxNs, turnsInCycle, endHoldMaxNs);
-    }
-
     public long cycleNs(double ordersPerSec) {
         return part(cycleMaxNs, (ordersPerSec - quietPerSec) / (busyPerSec - quietPerSec));
     }
