@@ -2,25 +2,28 @@ package io.crossvenue.router.speed;
 
 import io.crossvenue.core.Time;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.IntToLongFunction;
 
 /**
  * Which of a shard's replicas would be slow leaders. One is slow if, in half of the last ten seconds, the same other
- * replica would have saved each order 5 ms. A second that would have saved 40 ms counts thrice. It stays so until ten
+ * replica would have saved each order 5 ms. A second that would have saved 40 ms counts twice if the one before would have too:
+ * the routers' figures are up to a second apart, so trouble that strikes all at once first shows in one alone. It stays so until ten
  * seconds have passed with no such saving.
  */
 public final class SpeedRanking {
     private static final long WORTH_A_MOVE_NS = 5 * Time.MILLIS;
-    private static final long COUNTS_THRICE_NS = 40 * Time.MILLIS;
+    private static final long COUNTS_TWICE_NS = 40 * Time.MILLIS;
     static final int SECONDS_KEPT = 10;
 
-    /** For each pair of a slower and a quicker router, three bits for each recent second, which say how often it counts. */
+    /** For each pair of a slower and a quicker router, two bits for each recent second, which say how often it counts. */
     private final Map<List<Integer>, Integer> outrun = new HashMap<>();
 
     /** By router, the last figure for its disk. An idle log says nothing of its disk, so it makes no router the quicker. */
@@ -29,6 +32,9 @@ public final class SpeedRanking {
     /** By slow router, the latest reason. */
     private final Map<Integer, String> slow = new HashMap<>();
 
+    /** The pairs whose last second would have saved so much that it may count twice. */
+    private Set<List<Integer>> farOutrun = Set.of();
+
     private Map<Integer, SpeedMessage.Figures> latest = Map.of();
 
     /** Takes one second's figures, of any routers. */
@@ -36,10 +42,14 @@ public final class SpeedRanking {
         latest = figures;
         figures.forEach(
                 (router, each) -> lastSyncNs.merge(router, each.syncNs(), (last, now) -> now == 0 ? last : now));
-        outrun.replaceAll((pair, seconds) -> aSecondLater(seconds, 3));
+        outrun.replaceAll((pair, seconds) -> aSecondLater(seconds, 2));
         outrun.values().removeIf(seconds -> seconds == 0);
+        Set<List<Integer>> farOutrunBefore = farOutrun;
+        farOutrun = new HashSet<>();
         for (int router : replicas) {
-            replicas.stream().filter(this::isWilling).forEach(other -> compare(router, other, replicas));
+            replicas.stream()
+                    .filter(this::isWilling)
+                    .forEach(other -> compare(router, other, replicas, farOutrunBefore));
         }
         slow.keySet()
                 .removeIf(router ->
@@ -69,7 +79,7 @@ public final class SpeedRanking {
         return Optional.ofNullable(slow.get(router)).filter(reason -> stillOutrun && !opposed);
     }
 
-    private void compare(int router, int other, List<Integer> replicas) {
+    private void compare(int router, int other, List<Integer> replicas, Set<List<Integer>> farOutrunBefore) {
         OptionalLong own = commitNs(
                 router,
                 replicas,
@@ -85,10 +95,13 @@ public final class SpeedRanking {
         long venuesNs = fartherFromVenuesNs(ownFigures, theirFigures)
                 + (theirFigures.replyWaitNs() < WORTH_A_MOVE_NS ? repliesNs : Math.min(0, repliesNs));
         long savingNs = own.getAsLong() - theirs.getAsLong() + venuesNs;
-        int bits = savingNs >= COUNTS_THRICE_NS ? 0b111 : 0b001;
+        List<Integer> pair = List.of(router, other);
+        if (savingNs >= COUNTS_TWICE_NS) {
+            farOutrun.add(pair);
+        }
+        int bits = farOutrun.contains(pair) && farOutrunBefore.contains(pair) ? 0b11 : 0b01;
         if (savingNs >= Math.max(WORTH_A_MOVE_NS, theirs.getAsLong() / 2)
-                && 2 * Integer.bitCount(outrun.merge(List.of(router, other), bits, (seconds, now) -> seconds | now))
-                        >= SECONDS_KEPT) {
+                && 2 * Integer.bitCount(outrun.merge(pair, bits, (seconds, now) -> seconds | now)) >= SECONDS_KEPT) {
             slow.put(
                     router,
                     String.format(
