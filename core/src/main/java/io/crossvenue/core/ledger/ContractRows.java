@@ -12,14 +12,19 @@ import org.jspecify.annotations.Nullable;
  * 10,000 held its thread up for a millisecond, so they are in an array.
  */
 final class ContractRows<T> {
-    private final Map<String, Integer> places = new HashMap<>();
+    private Map<String, Integer> places = new HashMap<>();
+
+    /** Whether a copy may have the same places. They seldom change, and copying them would hold up a takeover. */
+    private boolean shared;
 
     /** A removal leaves a hole, and the holes are closed once they are the greater part. */
     private final List<@Nullable T> rows = new ArrayList<>();
 
     /** For one that is empty. */
     void copyFrom(ContractRows<T> other) {
-        places.putAll(other.places);
+        places = other.places;
+        shared = true;
+        other.shared = true;
         rows.addAll(other.rows);
     }
 
@@ -30,8 +35,10 @@ final class ContractRows<T> {
     }
 
     void put(String contract, T row) {
-        Integer place = places.putIfAbsent(contract, rows.size());
+        Integer place = places.get(contract);
         if (place == null) {
+            stopSharing();
+            places.put(contract, rows.size());
             rows.add(row);
         } else {
             rows.set(place, row);
@@ -39,16 +46,24 @@ final class ContractRows<T> {
     }
 
     void remove(String contract) {
-        Integer place = places.remove(contract);
-        if (place != null) {
-            rows.set(place, null);
+        if (!places.containsKey(contract)) {
+            return;
         }
+        stopSharing();
+        rows.set(places.remove(contract), null);
         if (rows.size() > 2 * places.size()) {
             List<@Nullable T> before = new ArrayList<>(rows);
             rows.clear();
             places.entrySet().stream()
                     .sorted(Map.Entry.comparingByValue())
                     .forEachOrdered(each -> rows.add(before.get(each.setValue(rows.size()))));
+        }
+    }
+
+    private void stopSharing() {
+        if (shared) {
+            shared = false;
+            places = new HashMap<>(places);
         }
     }
 

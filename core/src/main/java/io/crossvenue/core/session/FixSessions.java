@@ -20,17 +20,16 @@ public final class FixSessions {
     /** No engine has this SenderCompID. Its session's cursor covers those of all that were dropped. */
     private static final String DROPPED = "";
 
-    /** Each trader's are in the order of their last logons. */
+    /** Each trader's are in the order of their last logons. Copies share them, so a change replaces the trader's whole map. */
     private final Map<String, Map<FixSession.Id, FixSession>> byTrader = new TreeMap<>();
 
     public FixSessions(List<FixSession> sessions) {
-        sessions.forEach(session -> of(session.id()).put(session.id(), session));
+        sessions.forEach(session -> changeable(session.id()).put(session.id(), session));
     }
 
     public FixSessions copy() {
         FixSessions copy = new FixSessions(List.of());
         copy.byTrader.putAll(byTrader);
-        copy.byTrader.replaceAll((trader, sessions) -> new LinkedHashMap<>(sessions));
         return copy;
     }
 
@@ -61,7 +60,7 @@ public final class FixSessions {
         if (before.connection() == connection) {
             return false;
         }
-        Map<FixSession.Id, FixSession> sessions = of(id);
+        Map<FixSession.Id, FixSession> sessions = changeable(id);
         sessions.remove(id);
         sessions.put(id, before.takenBy(connection, reset));
         dropSurplus(id.trader(), PER_TRADER_MAX, coversDropped);
@@ -84,6 +83,7 @@ public final class FixSessions {
                     .filter(session -> !session.id().equals(dropped))
                     .findFirst()
                     .orElseThrow();
+            sessions = changeable(dropped);
             sessions.remove(oldest.id());
             if (coversDropped) {
                 sessions.put(
@@ -124,14 +124,14 @@ public final class FixSessions {
         for (FixSession session : sessions) {
             FixSession before = get(session.id());
             if (before.connection() == session.connection() && before.serial() < session.serial()) {
-                of(session.id()).put(session.id(), session.sharingWith(before));
+                changeable(session.id()).put(session.id(), session.sharingWith(before));
                 changed = true;
             }
         }
         return changed;
     }
 
-    private Map<FixSession.Id, FixSession> of(FixSession.Id id) {
-        return byTrader.computeIfAbsent(id.trader(), trader -> new LinkedHashMap<>());
+    private Map<FixSession.Id, FixSession> changeable(FixSession.Id id) {
+        return byTrader.compute(id.trader(), (trader, old) -> new LinkedHashMap<>(old == null ? Map.of() : old));
     }
 }

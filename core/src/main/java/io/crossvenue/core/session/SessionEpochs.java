@@ -18,7 +18,7 @@ public final class SessionEpochs {
     /** No engine has this SenderCompID. Its epoch is the last one dropped, and binds every session that has none. */
     private static final String DROPPED = "";
 
-    /** By trader, and then by SenderCompID. */
+    /** By trader, and then by SenderCompID. Copies share the inner maps, so a change replaces the trader's whole map. */
     private final Map<String, Map<String, SessionEpoch>> epochs = new TreeMap<>();
 
     public SessionEpochs(List<SessionEpoch> stored) {
@@ -28,7 +28,6 @@ public final class SessionEpochs {
     public SessionEpochs copy() {
         SessionEpochs copy = new SessionEpochs(List.of());
         copy.epochs.putAll(epochs);
-        copy.epochs.replaceAll((trader, own) -> new TreeMap<>(own));
         return copy;
     }
 
@@ -102,13 +101,16 @@ public final class SessionEpochs {
     }
 
     private boolean dropSurplus(Map<String, SessionEpoch> own, int most) {
+        if (own.size() <= most) {
+            return false;
+        }
         List<SessionEpoch> kept = own.values().stream()
                 .filter(epoch -> !epoch.session().senderCompId().equals(DROPPED))
                 .sorted(Comparator.comparingLong(SessionEpoch::logon))
                 .toList();
         if (kept.size() > most) {
             SessionEpoch oldest = kept.get(0);
-            own.remove(oldest.session().senderCompId());
+            changeable(oldest.session()).remove(oldest.session().senderCompId());
             put(new SessionEpoch(
                     new FixSession.Id(oldest.session().trader(), DROPPED), oldest.logon(), oldest.raises()));
         }
@@ -120,7 +122,10 @@ public final class SessionEpochs {
     }
 
     private void put(SessionEpoch epoch) {
-        epochs.computeIfAbsent(epoch.session().trader(), trader -> new TreeMap<>())
-                .put(epoch.session().senderCompId(), epoch);
+        changeable(epoch.session()).put(epoch.session().senderCompId(), epoch);
+    }
+
+    private Map<String, SessionEpoch> changeable(FixSession.Id session) {
+        return epochs.compute(session.trader(), (trader, old) -> new TreeMap<>(old == null ? Map.of() : old));
     }
 }
