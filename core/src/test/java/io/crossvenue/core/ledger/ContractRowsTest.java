@@ -25,7 +25,11 @@ class ContractRowsTest {
             }
             ContractRows<Integer> copy = new ContractRows<>();
             copy.copyFrom(rows);
-            rows = copy;
+            boolean keepsTheCopy = random.nextBoolean();
+            ContractRows<Integer> other = keepsTheCopy ? rows : copy;
+            rows = keepsTheCopy ? copy : rows;
+            other.put("C" + random.nextInt(30), -1);
+            other.remove("C" + random.nextInt(30));
 
             assertThat(rows.all()).isEqualTo(List.copyOf(plain.values()));
             assertThat(rows.get(contract)).isEqualTo(plain.get(contract));

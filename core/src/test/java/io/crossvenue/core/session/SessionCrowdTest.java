@@ -32,4 +32,24 @@ class SessionCrowdTest {
         assertThatThrownBy(() -> epochs.raise(new SessionEpoch(new FixSession.Id("t" + TRADERS, "e9"), 8, 0)))
                 .hasMessageContaining("another Logon");
     }
+
+    @Test
+    void aCopyIsUntouchedByLaterLogonsAndDrops() {
+        FixSessions sessions = new FixSessions(List.of());
+        SessionEpochs epochs = new SessionEpochs(List.of());
+
+        for (int logon = 1; logon <= SessionEpochs.PER_TRADER_MAX + 5; logon++) {
+            FixSessions copiedSessions = sessions.copy();
+            SessionEpochs copiedEpochs = epochs.copy();
+            List<FixSession> sessionsBefore = sessions.all();
+            List<SessionEpoch> epochsBefore = epochs.all();
+
+            FixSession.Id id = new FixSession.Id("ann", "e" + logon);
+            epochs.raise(new SessionEpoch(id, logon, 0));
+            sessions.open(id, logon, true, true);
+
+            assertThat(copiedSessions.all()).isEqualTo(sessionsBefore).isNotEqualTo(sessions.all());
+            assertThat(copiedEpochs.all()).isEqualTo(epochsBefore).isNotEqualTo(epochs.all());
+        }
+    }
 }
