@@ -182,6 +182,7 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [A storm of TLS handshakes](tls-handshakes.md)
 - [Cold routers](warm-up.md)
 - [A successor that is warm, and has little else to do](warm-successor.md)
+- [A shorter takeover](a-shorter-takeover.md)
 
 ## Tests, checks and the lab
 

@@ -1,0 +1,81 @@
+# A shorter takeover
+
+## Where the code stood
+Several targets had never been timed on `a0d4edc0`. It took turns with 0.6.0 (`4ab8474e`) on a virtual machine with 32 AMD EPYC cores, with seeds 700301 to 700303.
+Two clusters ran at a time, on 16 cores each, and each run began while the last one's resting orders expired. **All 27 audits were clean.**
+The host withheld 30, 2 and 9 s from 0.6.0's turns, and 2, 3 and 6 s from the others, so 0.6.0's first run proves little.
+
+`failover` and `hot-shard` ran as they are, and 0.6.0 has no `hot-shard`. `hot-contract` had its three bursts 5 s apart, and `standing-book` ran for 33 s. `outage` had its kill at 2 s of 24.
+Times are in ms unless marked, and each cell has the three runs in order.
+
+| | | 0.6.0 | `a0d4edc0` |
+|---|---|--:|--:|
+| `failover` | p99 to done | 1,658; 160; 217 | **129; 115; 117** |
+| | p50 | 33; 24; 25 | 21; 21; 21 |
+| | Longest gap without an acknowledgement | 294; 65; 93 | 74; 71; 66 |
+| | Longest gap without a child | 185; 98; 150 | 83; 88; 82 |
+| | Size filled, % | 92.9; 93.1; 93.9 | 93.3; 94.1; 94.1 |
+| | Surplus, cents | 2.41; 2.37; 2.46 | 2.43; 2.41; 2.50 |
+| | Children an order | 2.93; 3.02; 2.85 | 2.19; 2.11; 2.05 |
+| `outage` | First acknowledgement, s after the kill | 6.0; 5.0; 5.1 | 5.3; 5.1; 4.9 |
+| | Normal, s after the kill | 16; 14; 15 | **13; 12; 13** |
+| | Refused | 181; 147; 164 | 132; 104; 92 |
+| `hot-contract` | p99 to done | 220; 167; 173 | 100; 97; 100 |
+| | p99 of the bursts' orders | 270; 234; 250 | 110; 128; 123 |
+| | Size filled, % | 84.6; 84.1; 86.4 | 83.4; 83.6; 85.9 |
+| | Surplus, cents | 2.17; 2.15; 2.22 | 2.12; 2.16; 2.23 |
+| `hot-shard` | p99 to done | | 89; 95; 138 |
+| | p99 of the burst's orders | | 110; 111; 153 |
+| | Size filled, % | | 84.4; 72.5; 81.2 |
+| `standing-book` | p99 to done | 4,976; 651; 51,183 | 219; 155; 496 |
+| | p50 | 347; 65; 241 | 36; 30; 35 |
+| | p99 of the burst's orders | 507; 383; 804 | 167; 173; 126 |
+| | Refused | 20; 0; 3,027 | 0; 0; 0 |
+| | Size filled, % | 82.0; 92.0; 80.0 | 86.7; 92.1; 90.0 |
+
+Normal means that 95% of `ioc` orders end within 150 ms, in every later second. Only the newer code's turns ran `hot-shard`, so its `failover` had a busy neighbour where 0.6.0's had none.
+
+## A new leader's first second
+We sampled the successor's stack in two takeovers of `big-night`, at a third of its rate on twelve slow cores. That is about 160 samples each, and the sampling slowed the thread, so the shares are rough.
+
+| From the term's start | What the thread did |
+|---|---|
+| The first 10 to 30 ms | It copied the ledger: the traders' indexes, positions, FIX sessions, listings' checks and last markets, about a fifth each. |
+| Until 60 and 90 ms | One long turn, which took the first 32 orders and the FIX logons of the dead router's traders. **All six venues' logons were read together, at its end.** Orders that had been planned meanwhile waited, and were planned again. |
+| For 75 to 100 ms more | Turns of tens of milliseconds, until the first child had been planned, committed and sent. |
+| The rest of the second | Ordinary orders, with the usual flat profile. In one of the two, resuming the streams of the dead router's traders took 18% after 0.4 s. |
+
+We had suspected queries, venues' lists, repeats and the rebuilding of claims. None of them showed. So two things were changed.
+
+- **Short turns until the logons are answered.** For at most 50 ms, a new leader lets in four orders in a turn, where it let in 32 to 256. It never idles for that.
+- **A cheaper copy.** The two ledgers share each trader's FIX sessions and epochs, and the contracts' places in their tables, until one of them changes.
+
+## Why a killed router is noticed late
+A closed link is proof enough, but it comes late. We killed a small program with a router's memory, 2 GB in huge pages and 350 MB in small ones, and timed the close of its loopback connections on Linux. Each cell has two runs, in ms.
+
+| The program has | Its newest connection closes | Its oldest |
+|---|--:|--:|
+| The memory, and 2 connections | 28; 31 | 28; 31 |
+| No memory, and 2,000 connections | 2; 2 | 39; 39 |
+| Both | 30; 33 | 67; 71 |
+
+The kernel frees the memory first, and then closes the sockets, newest first. The links between routers are the oldest, so they close after every trader's.
+A link that is dialled again whenever more traders have connected would close up to 38 ms sooner. We did not build it. It rests on how one kernel orders its work, and does nothing for a machine that pauses or loses power.
+
+## A sick leader
+The simulator played four faults of the leader on seeds 7011 to 7014, with six venues and 100 orders a second, at `a0d4edc0` with that day's first fixes. Each cell is the seconds until another router led.
+Under loss, an election for lost heartbeats may come before the rule does.
+
+| The leader's fault | Three very slow seconds move the lead | Two do |
+|---|---|---|
+| Its links lose 2% | 3.0; 1.0; 2.3; 3.3 | 2.3; 1.0; 2.3; 2.7 |
+| They lose 5% | 0.6; 1.9; 1.3; 0.8 | The same |
+| They take 35 ms each way | 3.6; 3.3; 3.1; 3.8 | 2.6; 3.3; 3.1; 2.7 |
+| Its syncs take 50 ms | 3.4; 4.1; 3.9; 3.6 | 2.4; 3.1; 2.9; 2.6 |
+
+The second design gains at most 1.1 s. It was reverted, because trouble that strikes every router at once shows in one router's figures first, and would then be most of a needless move.
+Loss towards the venues alone, which took [5.4 s on real processes](quickest-leader.md#late-replies), was not played again.
+
+## Copying the archive
+We had taken the cap of 40 MB a second for the bottleneck. In a copy of a million orders between two stores in one process, a page of a mebibyte took about 21 ms of processor time, most of it in RocksDB's writes.
+That is 48 MB a second for one thread, so lifting the cap would gain a fifth at most, and it stays. A quicker copy would have to send RocksDB's files instead of rows, and was not built.
