@@ -42,6 +42,14 @@ record NettyNetwork(@Nullable TlsContexts tls, Executor resolver) implements Net
     /** Netty would accept one. On a loop whose turns are long, a crowd would then overflow the backlog and time out. */
     private static final int ACCEPTS_PER_TURN = 1_000;
 
+    /**
+     * One full read of this size is followed by the largest. From Netty's own 64 bytes that takes nine turns, in which a new
+     * leader would hardly hear the other routers' calls.
+     */
+    private static final int READ_BYTES_MIN = 4 << 10;
+
+    private static final int READ_BYTES_MAX = 64 << 10;
+
     @Override
     public Listener listen(Loop loop, Address address, Supplier<Connection.Handler> handlers) {
         return listen(List.of(loop), address, handlers);
@@ -146,9 +154,9 @@ record NettyNetwork(@Nullable TlsContexts tls, Executor resolver) implements Net
         };
     }
 
-    /** At most 64 KiB. Netty would take 16 such reads from one busy socket before it turned to the next. */
+    /** Netty would take 16 reads from one busy socket before it turned to the next. */
     private static RecvByteBufAllocator oneReadEachTurn() {
-        return new AdaptiveRecvByteBufAllocator().maxMessagesPerRead(1);
+        return new AdaptiveRecvByteBufAllocator(READ_BYTES_MIN, READ_BYTES_MIN, READ_BYTES_MAX).maxMessagesPerRead(1);
     }
 
     /** A connection stops being pending once its handler answers it or passes it on, and is then the handler's to bound. */

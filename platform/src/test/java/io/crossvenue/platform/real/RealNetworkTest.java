@@ -20,7 +20,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -89,6 +91,35 @@ class RealNetworkTest {
         assertThat(Arrays.mismatch(first.bytes.toByteArray(), payload)).isEqualTo(-1);
         assertThat(Arrays.mismatch(sender.bytes.toByteArray(), payload)).isEqualTo(-1);
         assertThat(first.closed).isNotDone();
+    }
+
+    @Test
+    void aBacklogOnAConnectionThatWasQuietIsReadInLargePieces() throws Exception {
+        int backlog = 30_000;
+        BlockingQueue<Integer> reads = new LinkedBlockingQueue<>();
+        Address address = network.listen(server, ANY_PORT, () -> new RecordingHandler() {
+                    @Override
+                    public void received(ByteBuffer slice) {
+                        reads.add(slice.remaining());
+                        super.received(slice);
+                    }
+                })
+                .address();
+        try (Socket socket = new Socket(address.host(), address.port())) {
+            socket.setTcpNoDelay(true);
+            for (int beat = 0; beat < 100; beat++) {
+                socket.getOutputStream().write(0);
+                reads.take();
+            }
+
+            socket.getOutputStream().write(payload, 0, backlog);
+
+            List<Integer> pieces = new ArrayList<>();
+            for (int read = 0; read < backlog; read += pieces.get(pieces.size() - 1)) {
+                pieces.add(reads.take());
+            }
+            assertThat(pieces).hasSizeLessThanOrEqualTo(3);
+        }
     }
 
     @Test
