@@ -112,6 +112,8 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [What caps a child: the position, and the venue's cash](closing-and-cash.md)
 - [Positions are kept in the ledger](positions-in-the-ledger.md)
 - [Two million customers in a shard's positions](brokers-customers.md)
+- [Customers meet at the venue](customers-meet.md)
+- [Orders in dollars](orders-in-dollars.md)
 - [Undoing a booking in a moving average](undoing-a-booking.md)
 - [Answering a span whole and for good](whole-spans.md)
 

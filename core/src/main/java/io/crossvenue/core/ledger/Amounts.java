@@ -55,7 +55,7 @@ public final class Amounts {
         return Math.max(counted, sizeMax(ledger, order.key().trader(), PositionKey.of(order), order.terms(), counted));
     }
 
-    /** @param counted how much of the order the positions have already */
+    /** The same for any order, of which the positions already have the counted size. */
     public static long sizeMax(Ledger ledger, String trader, PositionKey position, Terms terms, long counted) {
         Limits limits = ledger.desk().limitsOf(trader);
         Side side = terms.yesSide();

@@ -47,14 +47,13 @@ public final class Matcher {
                 side.setOthers(price, real);
             } else if (side.frontChild() != null) {
                 VenueChild maker = side.frontChild();
-                if (expired.test(maker)) {
-                    continue;
-                } else if (mayTrade.test(maker)) {
+                boolean stands = !expired.test(maker);
+                if (stands && mayTrade.test(maker)) {
                     long size = Math.min(taker.history().left(), side.frontSize());
                     side.takeFront(size);
                     desk.filled(taker, price, size, false, maker);
                     desk.filled(maker, price, size, true, taker);
-                } else if (!makeWay.test(maker)) {
+                } else if (stands && !makeWay.test(maker)) {
                     return true;
                 }
             } else {
@@ -100,7 +99,7 @@ public final class Matcher {
 
     /** Hears of the desk's fills, and must add each to its child's history. */
     public interface Desk {
-        /** @param against the other side, if that is the desk's too */
+        /** {@code against} is the other side, if that is the desk's too. */
         void filled(VenueChild child, int price, long size, boolean maker, @Nullable VenueChild against);
     }
 
