@@ -32,6 +32,11 @@ public abstract class ForwardingAdapter implements VenueAdapter {
     }
 
     @Override
+    public boolean ordersRunApart() {
+        return real.ordersRunApart();
+    }
+
+    @Override
     public SessionPace pace() {
         return real.pace();
     }

@@ -76,7 +76,8 @@ final class StoreWorkers {
         return store.countedThrough();
     }
 
-    boolean mayHold(OrderKey key) {
+    /** Any thread may ask, so the store must not begin to close meanwhile. */
+    synchronized boolean mayHold(OrderKey key) {
         return swapping || store.mayHold(key);
     }
 
@@ -120,15 +121,19 @@ final class StoreWorkers {
             store = folder.openNext();
         };
         after(writer.worker, prepare, () -> {
-            swapping = true;
+            setSwapping(true);
             // No read may be under way when the store closes.
             afterReads(
                     List.of(orderPath, searches, background),
                     () -> after(writer.worker, swap, () -> {
-                        swapping = false;
+                        setSwapping(false);
                         then.run();
                     }));
         });
+    }
+
+    private synchronized void setSwapping(boolean now) {
+        swapping = now;
     }
 
     private void afterReads(List<WorkQueue> queues, Runnable then) {

@@ -1,5 +1,8 @@
 package io.crossvenue.router.call;
 
+import java.util.function.Function;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import io.crossvenue.platform.Loop;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,6 +49,32 @@ public final class DirectLink<T> implements MessageLink<T> {
         far.join(near, handler::received);
         loop.execute(() -> handler.linked(near));
         farHandler.linked(far);
+    }
+
+    /** Passes one link's messages on to a handler on another loop, and that one's back. The result belongs to {@code loop}. */
+    public static <I, J, O> Handler<I, O> relay(Loop loop, Function<I, J> prepare, Loop farLoop, Handler<J, O> farHandler) {
+        return new Handler<>() {
+            private @Nullable DirectLink<J> near;
+
+            @Override
+            public void linked(MessageLink<O> outer) {
+                near = new DirectLink<>(outer.router(), loop, farLoop, outer::close);
+                DirectLink<O> far = new DirectLink<>(outer.router(), farLoop, loop, farHandler::unlinked);
+                near.join(far, farHandler::received);
+                far.join(near, outer::send);
+                farLoop.execute(() -> farHandler.linked(far));
+            }
+
+            @Override
+            public void received(I message) {
+                Objects.requireNonNull(near).send(prepare.apply(message));
+            }
+
+            @Override
+            public void unlinked() {
+                Objects.requireNonNull(near).close();
+            }
+        };
     }
 
     private void join(DirectLink<?> farEnd, Consumer<T> receiver) {

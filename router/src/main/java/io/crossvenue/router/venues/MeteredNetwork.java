@@ -125,7 +125,7 @@ public record MeteredNetwork(Network real, LongSupplier nowNs, ReportBacklog bac
             if (behind && !turnDue) {
                 turnDue = true;
                 // A timer, unlike a task, lets the loop read its other sockets first.
-                loop.schedule(0, this::nextTurn);
+                loop.schedule(backlog.isFull() ? TURN_NS : 0, this::nextTurn);
             }
         }
 
@@ -156,7 +156,7 @@ public record MeteredNetwork(Network real, LongSupplier nowNs, ReportBacklog bac
             long partNs = backlog.isAwaited()
                     ? AWAITED_TURN_NS
                     : Math.max(TURN_NS, Math.min(TURN_MAX_NS, waitedNs / WAIT_PER_PART));
-            while (bytes.hasRemaining() && !readingPaused && !closedHere) {
+            while (bytes.hasRemaining() && !readingPaused && !closedHere && !backlog.isFull()) {
                 ByteBuffer piece =
                         bytes.slice(bytes.position(), (int) Math.min(PIECE_BYTES + earnedBytes, bytes.remaining()));
                 earnedBytes = Math.max(0, earnedBytes - piece.remaining());

@@ -9,12 +9,19 @@ import java.util.function.LongSupplier;
 public final class ReportBacklog {
     private final LongSupplier nowNs;
     private final BooleanSupplier awaited;
+    private final BooleanSupplier full;
 
     /** When each connection that is behind fell behind, the earliest first. */
     private final Map<Object, Long> sinceNs = new LinkedHashMap<>();
 
     /** @param awaited whether no order can be taken until the venues have been heard */
     public ReportBacklog(LongSupplier nowNs, BooleanSupplier awaited) {
+        this(nowNs, awaited, () -> false);
+    }
+
+    /** @param full whether no more should be read for now */
+    ReportBacklog(LongSupplier nowNs, BooleanSupplier awaited, BooleanSupplier full) {
+        this.full = full;
         this.nowNs = nowNs;
         this.awaited = awaited;
     }
@@ -24,6 +31,10 @@ public final class ReportBacklog {
         return sinceNs.isEmpty()
                 ? -1
                 : nowNs.getAsLong() - sinceNs.values().iterator().next();
+    }
+
+    boolean isFull() {
+        return full.getAsBoolean();
     }
 
     boolean isAwaited() {

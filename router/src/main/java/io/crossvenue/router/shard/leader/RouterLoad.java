@@ -14,6 +14,8 @@ public final class RouterLoad {
     /** The newest sample's weight. A quiet desk's burst of a hundred orders starts no batching. */
     private static final double WEIGHT = 0.2;
 
+    private static final int WIRE_TURNS_IN_A_TURN = 3;
+
     private final Loop control;
     private final Batching batching;
     private final LongAdder orders = new LongAdder();
@@ -35,6 +37,11 @@ public final class RouterLoad {
     /** From now on the loop rests between turns while the router is busy. */
     public void pace(Loop loop) {
         loop.restBetweenTurns(turnBeganNs -> turnNs());
+    }
+
+    /** The same for a shard's wire thread. Children wait for its turns, so they are short. */
+    public void paceWire(Loop loop) {
+        loop.restBetweenTurns(turnBeganNs -> turnNs() / WIRE_TURNS_IN_A_TURN);
     }
 
     /** The same for a front's loop, whose own load lengthens its turns. */
