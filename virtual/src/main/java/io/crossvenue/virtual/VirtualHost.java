@@ -106,6 +106,11 @@ public final class VirtualHost implements Host {
         }
     }
 
+    /** Stops the threads of this name for a while. The process's others run on. */
+    public void stall(String thread, Duration time) {
+        virtualLoops.stream().filter(loop -> loop.name.equals(thread)).forEach(loop -> loop.stall(time.toNanos()));
+    }
+
     /** As on a machine with too few processors: each thread waits this long after each of its turns. Null ends that. */
     public void starve(@Nullable Delay betweenTurns) {
         starvation = betweenTurns;

@@ -23,6 +23,7 @@ final class ThreadRows {
         Predicate<ThreadSecond> hot = named(SHARD + hotShard);
         Predicate<ThreadSecond> leadsHot = second -> leaders.leads(second.router(), hotShard, second.middle());
         jobs.put("hot leader", hot.and(leadsHot));
+        jobs.put("its wire thread", named("wire-" + hotShard).and(leadsHot));
         jobs.put("its followers", hot.and(leadsHot.negate()));
         jobs.put(
                 "other leaders",

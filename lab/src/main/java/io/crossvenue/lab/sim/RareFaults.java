@@ -40,6 +40,7 @@ final class RareFaults {
         REBOOT_BESIDE_A_CRASH,
         STALL_IN_A_BURST,
         SHORT_OF_CPU,
+        WIRE_STALLED,
         RETENTION_LOWERED,
         CLUSTER_RESTORED,
         OLD_DISK_AFTER_A_RESTORE
@@ -81,6 +82,7 @@ final class RareFaults {
         }
         perhaps(0.05, this::starve);
         perhapsNameASuccessor();
+        perhapsStallAWire();
         if (setup.burst()) {
             world.schedule(setup.scenario().sinceStartMicros(BURST_AT_SEC) * 1_000, this::stall);
         }
@@ -234,6 +236,22 @@ final class RareFaults {
                     () -> running.host.pauseFor(Duration.ofMillis(1_100)));
             resume.run();
         });
+    }
+
+    private void perhapsStallAWire() {
+        RandomGenerator own = Streams.of(setup.scenario().seed(), "wire");
+        if (own.nextDouble() < 0.2) {
+            world.schedule(own.nextLong(endNs - startNs), () -> {
+                int shard = own.nextInt(cluster.shards());
+                SimRouter leader = cluster.leader(shard);
+                Incarnation running = leader.running();
+                long forNs = Math.min(own.nextLong(2_000 * MILLIS), endNs - world.nowNs());
+                if (running != null) {
+                    tell(Upheaval.WIRE_STALLED, leader.machine() + " for " + forNs / MILLIS + " ms");
+                    running.host.stall("wire-" + shard, Duration.ofNanos(forNs));
+                }
+            });
+        }
     }
 
     private void starve() {

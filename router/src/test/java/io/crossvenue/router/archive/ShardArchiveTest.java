@@ -49,6 +49,21 @@ class ShardArchiveTest {
     }
 
     @Test
+    void wordThatAKeyIsMissingIsVoidOnceThePositionHasFallen() {
+        a.add(range(1, 10));
+        cluster.runFor(1);
+        MissingKey word = a.archive.lookFor(range(11, 11).get(0).key());
+
+        assertThat(a.archive.lookFor(range(10, 10).get(0).key())).isNull();
+        assertThat(word.through()).isEqualTo(version(10));
+        assertThat(a.archive.stillHolds(word)).isTrue();
+
+        a.restored(0);
+        cluster.runFor(1);
+        assertThat(a.archive.stillHolds(word)).isFalse();
+    }
+
+    @Test
     void ordersAreSafeOnlyOnceAMajorityHasSyncedThem() {
         a.add(range(1, 10));
         cluster.runFor(2);

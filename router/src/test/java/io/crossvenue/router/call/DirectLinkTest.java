@@ -48,6 +48,26 @@ class DirectLinkTest {
         assertThat(far.events).containsExactly("linked", "unlinked", "linked");
     }
 
+    @Test
+    void aRelayPassesMessagesBothWaysAndAClose() {
+        Recorder trader = new Recorder();
+        Recorder shard = new Recorder();
+        Loop wire = host.newLoop("wire");
+        wire.execute(() -> DirectLink.keepLinked(
+                0, nearLoop, trader, wire, () -> DirectLink.relay(wire, (String call) -> call + "!", farLoop, shard)));
+        settle();
+        nearLoop.execute(() -> trader.link.send("a"));
+        settle();
+        farLoop.execute(() -> {
+            shard.link.send("b");
+            shard.link.close();
+        });
+        settle();
+
+        assertThat(shard.events).containsExactly("linked", "a!", "unlinked", "linked");
+        assertThat(trader.events).containsExactly("linked", "b", "unlinked", "linked");
+    }
+
     private void settle() {
         world.runFor(Duration.ofMillis(10));
     }
