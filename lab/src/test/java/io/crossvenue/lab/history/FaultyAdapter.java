@@ -48,6 +48,12 @@ final class FaultyAdapter extends ForwardingAdapter {
         super(new FixAdapter());
     }
 
+    /** Only an adapter on the shard's own thread is asked for fences. */
+    @Override
+    public boolean ordersRunApart() {
+        return !throwsAt.equals("orders.fence");
+    }
+
     @Override
     public OrderSession openOrders(VenueAccess venue, int shard, OrderSession.Listener listener) {
         if (!venue.address().name().equals("alder")) {

@@ -1,14 +1,14 @@
 package io.crossvenue.router.call;
 
-import java.util.function.Function;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import io.crossvenue.platform.Loop;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link MessageLink} between two loops of one router. Messages are immutable, so they pass as they are, and all
@@ -52,7 +52,8 @@ public final class DirectLink<T> implements MessageLink<T> {
     }
 
     /** Passes one link's messages on to a handler on another loop, and that one's back. The result belongs to {@code loop}. */
-    public static <I, J, O> Handler<I, O> relay(Loop loop, Function<I, J> prepare, Loop farLoop, Handler<J, O> farHandler) {
+    public static <I, J, O> Handler<I, O> relay(
+            Loop loop, Function<I, J> prepare, Loop farLoop, Handler<J, O> farHandler) {
         return new Handler<>() {
             private @Nullable DirectLink<J> near;
 
