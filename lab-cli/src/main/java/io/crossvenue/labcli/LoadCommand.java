@@ -3,7 +3,7 @@ package io.crossvenue.labcli;
 import io.crossvenue.config.YamlFile;
 import io.crossvenue.lab.client.TradingFloor;
 import io.crossvenue.lab.cluster.JsonCalls;
-import io.crossvenue.lab.cluster.Operator;
+import io.crossvenue.lab.cluster.ScenarioOperator;
 import io.crossvenue.lab.cluster.VenueStage;
 import io.crossvenue.lab.load.Load;
 import io.crossvenue.lab.load.LoadConfig;
@@ -74,6 +74,10 @@ final class LoadCommand implements Callable<Integer> {
                 config.venues().keySet().equals(scenario.venues().keySet()),
                 file + ": venues must give a control URL for each of " + scenario.venueNames());
         String idPrefix = led ? "" : Long.toString(System.currentTimeMillis(), Character.MAX_RADIX) + ".";
+        ScenarioOperator operator = led || part > 0 ? null : ScenarioOperator.of(config, file);
+        if (operator != null) {
+            operator.listOnOwnShards(scenario);
+        }
         PrintWriter out = spec.commandLine().getOut();
         try (Load load = new Load(
                         scenario,
@@ -88,8 +92,7 @@ final class LoadCommand implements Callable<Integer> {
             long startMicros = start();
             CompletableFuture<Void> played = CompletableFuture.completedFuture(null);
             if (!led && part == 0) {
-                VenueStage stage =
-                        new VenueStage(new JsonCalls(), config.venues(), Operator.of(config, file), out::println);
+                VenueStage stage = new VenueStage(new JsonCalls(), config.venues(), operator, out::println);
                 stage.startPrices(startMicros);
                 Loop loop = host.newLoop("timetable");
                 loop.execute(new Timetable(scenario, loop, startMicros, stage)::start);

@@ -12,7 +12,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -61,7 +60,8 @@ public final class LocalCluster implements AutoCloseable {
             launch(pricesStartMicros);
             try {
                 awaitReady();
-                listOnOwnShards();
+                operator().listOnOwnShards(scenario);
+                awaitReady();
                 break;
             } catch (ClusterProcess.PortTakenException taken) {
                 // A port cannot be handed to a process, so any program may take it between our choice and its use.
@@ -241,8 +241,8 @@ public final class LocalCluster implements AutoCloseable {
         return configs().routers().peerOfAdded(router);
     }
 
-    Operator operator() {
-        return new Operator(
+    ScenarioOperator operator() {
+        return new ScenarioOperator(
                 calls, IntStream.range(0, routers.size()).mapToObj(this::url).toList(), operatorKey());
     }
 
@@ -281,36 +281,6 @@ public final class LocalCluster implements AutoCloseable {
         return calls.call("GET", url(router) + PLACEMENT, operatorKey(), null)
                 .path("shards")
                 .size();
-    }
-
-    /** As an operator would. A cluster that is resumed has them already. */
-    private void listOnOwnShards() {
-        for (String contract : scenario.cluster().ownShards()) {
-            int shard = scenario.shardOf(contract);
-            addShard(shard + 1, true);
-            calls.call("PATCH", url(0) + "/v1/admin/contracts/" + contract, operatorKey(), Map.of("shard", shard));
-            awaitReady();
-        }
-    }
-
-    /** Returns once the cluster has so many open shards. */
-    private void addShard(int total, boolean reserved) {
-        calls.call(
-                "POST",
-                url(0) + PLACEMENT,
-                operatorKey(),
-                Map.of("shards", Map.of("total", total, "reserved", reserved)));
-        Optional<JsonNode> open = poll(
-                START_WITHIN,
-                () -> Optional.of(calls.call("GET", url(0) + PLACEMENT, operatorKey(), null))
-                        .filter(placement -> placement
-                                .path("shards")
-                                .path(total - 1)
-                                .path("open")
-                                .asBoolean()));
-        if (open.isEmpty()) {
-            throw gaveUpOn("shard " + (total - 1) + " to open");
-        }
     }
 
     private boolean allReady(List<JsonNode> statuses) {

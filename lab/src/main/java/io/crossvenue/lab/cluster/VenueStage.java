@@ -17,12 +17,13 @@ import org.jspecify.annotations.Nullable;
 public class VenueStage implements Timetable.Stage {
     private final JsonCalls calls;
     private final Map<String, URI> controls;
-    private final @Nullable Operator operator;
+    private final @Nullable ScenarioOperator operator;
     private final Consumer<String> say;
     private final Map<String, CompletableFuture<?>> lastCalls = new HashMap<>();
     private final CompletableFuture<Void> over = new CompletableFuture<>();
 
-    public VenueStage(JsonCalls calls, Map<String, URI> controls, @Nullable Operator operator, Consumer<String> say) {
+    public VenueStage(
+            JsonCalls calls, Map<String, URI> controls, @Nullable ScenarioOperator operator, Consumer<String> say) {
         this.operator = operator;
         this.calls = calls;
         this.controls = controls;
@@ -68,7 +69,7 @@ public class VenueStage implements Timetable.Stage {
     /** A listing is refused until its shard is open. */
     @Override
     public void addShard(NewShard added) {
-        Operator by = operator;
+        ScenarioOperator by = operator;
         if (by == null) {
             say.accept("not played from here: adding shard " + added.shard());
             return;
