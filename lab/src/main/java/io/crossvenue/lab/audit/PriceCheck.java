@@ -100,14 +100,18 @@ final class PriceCheck {
         return submit.workFor != 0
                 && !parent.settledByHand()
                 && !run.outages.killSwitchBy(endedAt)
-                && !run.outages.stoppedForALoss(parent.id)
                 && run.outages.faultless(submit, life) == life.length();
     }
 
     /** Size that the order left unfilled is a loss, even at its very limit, unless it is less than the venue's step. */
     private boolean endedShort(Miss miss) {
-        long used = choices(miss).stream().mapToLong(choice -> choice.fill.size).sum();
-        return miss.submit.size - used >= run.venue(miss.side.venue()).sizeStep();
+        return !run.outages.stoppedForALoss(miss.parent.id)
+                && unused(miss) >= run.venue(miss.side.venue()).sizeStep();
+    }
+
+    private long unused(Miss miss) {
+        return miss.submit.size
+                - choices(miss).stream().mapToLong(choice -> choice.fill.size).sum();
     }
 
     /**
@@ -119,7 +123,8 @@ final class PriceCheck {
         Line submit = miss.submit;
         long surplusEach = miss.best.withinLimit(submit) - miss.best.fee() - submit.payForSpeed;
         long loss = 0;
-        long used = 0;
+        // What the limit on daily loss cut off may have been waiting for that price.
+        long used = run.outages.stoppedForALoss(miss.parent.id) ? Math.max(0, unused(miss)) : 0;
         for (Choice choice : choices(miss)) {
             long gainEach = surplusEach - submit.surplus(choice.fill) * Line.CONTRACT / choice.fill.size;
             long size = gainEach > 0 ? Math.min(onOffer.applyAsLong(choice.sentAt) - used, choice.fill.size) : 0;

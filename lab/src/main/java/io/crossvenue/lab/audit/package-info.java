@@ -101,7 +101,8 @@
  *       silent venue, or after a first round so late that one of its children could no longer enter there.
  * </ul>
  *
- * <p>An order with {@code workForMs: 0} is not judged, nor one that the limit on daily loss stopped, nor a time near a fault, a kill switch or the venue's
+ * <p>What the limit on daily loss cut off an order counts as filled at the better price.
+ * An order with {@code workForMs: 0} is not judged, and nor is a time near a fault, a kill switch or the venue's
  * message limit. Size that was out with a child until the other venue could no longer be reached counts as filled at
  * that child's price. If the order ended short, no earlier child may have missed there, unless this one was held up. A lost
  * child is out for a round trip on an {@code ordered} venue, and for two and the status lag on a {@code deadline} one.

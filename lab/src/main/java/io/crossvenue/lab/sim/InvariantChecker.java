@@ -7,6 +7,7 @@ import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Fill;
 import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.lab.audit.Violations;
 import io.crossvenue.lab.scenario.Scenario;
@@ -195,6 +196,9 @@ final class InvariantChecker {
     void heard(Order order) {
         if (kill != null && submittedUnderKill.contains(order.key().clientOrderId()) && defies(kill, order)) {
             violations.add("kill-switch-ignored", order.id() + " traded although " + kill.describe() + " was stopped");
+        }
+        if (order.stop() == Stop.LOSS_LIMIT && scenario.deskLimits().dailyLossMicros() == 0) {
+            violations.add("breach-invented", order.id() + " was stopped for a loss, and the desk has no such limit");
         }
         Order before = newestHeard.get(order.id());
         if (before != null && before.version() == order.version() && !before.equals(order)) {

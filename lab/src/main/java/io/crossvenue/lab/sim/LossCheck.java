@@ -87,14 +87,14 @@ final class LossCheck {
         LossCount count = Objects.requireNonNullElse(trader.loss(), LossCount.FIRST);
         List<Order> stopped =
                 orders.stream().filter(order -> order.stop() == Stop.LOSS_LIMIT).toList();
+        if (count.breachedAtMicros() != 0 && (trader.broker() || count.breachMicros() <= limitMicros)) {
+            violations.add("breach-invented", trader.describeBreach());
+        }
         if (count.liftedAtMicros() != 0) {
             return; // Turning its kill switch off began a count that its positions do not show.
         }
         if (count.breachedAtMicros() != 0) {
             after.world().count(Happening.TRADER_IN_BREACH);
-            if (trader.broker() || count.breachMicros() <= limitMicros) {
-                violations.add("breach-invented", trader.describeBreach());
-            }
             stopped.forEach(order -> checkNoneOpensAfter(order, orders));
         } else if (!stopped.isEmpty()) {
             violations.add("breach-invented", stopped.get(0).id() + " was stopped, and its trader has no breach");

@@ -27,6 +27,7 @@ class PriceCheckTest {
                 named("a prompt first round left a child unsent", lateFirstRound(5_002, 2, "0.49")),
                 named("an unsent child's size did worse", lateFirstRound(5_050, 2, "0.52")),
                 named("it paid more", offer(pays("0.52"), "0.50", 4_000, 6_000)),
+                named("it had paid more before a breach stopped it", breachesAfterPaying(60)),
                 named("birch had the cash for it", withFreeCash("51")),
                 named("birch had the cash for a part", withFreeCash("20")),
                 named("birch had just rejected a sale", afterAReject("C0", "sell")),
@@ -232,6 +233,8 @@ class PriceCheckTest {
                 named(
                         "a router had just failed",
                         offer(pays("0.52"), "0.50", 4_000, 6_000).fault(4_500, "fault", "'version':1")),
+                named("a breach stopped it with nothing bought", breaches(offer(unfilled(IOC), "0.50", 4_000, 6_000))),
+                named("a breach cut off the share that could have had the offer", breachesWithHalfOnOffer()),
                 named(
                         "a kill switch was on",
                         offer(unfilled(IOC), "0.50", 4_000, 6_000).fault(4_500, "killSwitch", "'version':1")));
@@ -241,6 +244,20 @@ class PriceCheckTest {
     @MethodSource("explained")
     void aChoiceThatTheMarketOrAFaultExplainsPasses(RunRecords records) {
         assertThat(records.kinds(folder, Audit.Options.STRICT)).isEmpty();
+    }
+
+    private static RunRecords breaches(RunRecords records) {
+        return records.fault(5_010, "breached", "'orderId':'L'");
+    }
+
+    private static RunRecords breachesAfterPaying(long size) {
+        return breaches(offer(pays("0.52", size).report(5_010, "L", "cancelled", size), "0.50", 4_000, 6_000));
+    }
+
+    private static RunRecords breachesWithHalfOnOffer() {
+        String keys = "'contract':'C0','side':'sell','price':'0.50','size':50,'fee':'0.01','worstFee':'0.01','from':0";
+        return breaches(pays("0.52", 50).report(5_010, "L", "cancelled", 50))
+                .line("venues/birch.jsonl", 6_000, "best", keys);
     }
 
     private static RunRecords submitted(String terms) {
