@@ -38,6 +38,8 @@ class OrderCommandsTest {
                 terminal.json("buy C9 20usd 0.99 --as T4").path("orderId").asText();
 
         terminal.await("explain --as T4 " + order, "filled with 38 for 19.67 of 20.00 dollars");
+        assertThat(terminal.ok("explain --as T4 " + order)).contains("buy 20.00 dollars of yes");
+        assertThat(terminal.ok("quote buy C9 20usd 0.99 --as T4")).contains("Would buy 38 for 20.00 dollars");
         assertThat(quote.path("size").asInt()).isEqualTo(38);
         assertThat(quote.path("spent").asText()).isEqualTo("19.67");
         assertThat(terminal.refused("sell C9 20usd 0.40 --as T4")).contains("amount is only for an ioc buy");

@@ -28,12 +28,13 @@ public final class MarketCommands {
         protected void run(ApiClient api) throws IOException, InterruptedException {
             show(api.ask("/v1/quotes", arguments.body(side)), (out, quote) -> {
                 String why = quote.has("reason") ? " ({reason})" : "";
+                String asked = quote.has("amount") ? "for {amount} dollars" : "of {size}";
                 if (quote.path("filled").asDouble() == 0) {
                     out.line(
                             quote,
                             quote.path("reason").asText().equals("no-liquidity")
                                     ? "No venue shows free size in {contract} within {limit}."
-                                    : "Would {side} none of {size}" + why + ".");
+                                    : "Would {side} none " + asked + why + ".");
                     OrderView.saving(out, quote);
                     return;
                 }
@@ -41,7 +42,7 @@ public final class MarketCommands {
                         .gap()
                         .line(
                                 quote,
-                                "Would {side} {filled} of {size} at {averageNetPrice} net: total {total}, fees {fees}"
+                                "Would {side} {filled} " + asked + " at {averageNetPrice} net: total {total}, fees {fees}"
                                         + why);
                 OrderView.saving(out, quote);
             });

@@ -7,6 +7,8 @@ import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Fill;
 import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.Saving;
 import java.util.Collection;
 import java.util.HashMap;
@@ -122,8 +124,16 @@ public final class ExecutionTally {
 
     private static void countWhole(ExecutionFigures row, Priced priced, int times) {
         countOrder(row, priced.order, times);
-        row.add(Measure.ASKED, times * priced.order.terms().size());
+        row.add(Measure.ASKED, times * asked(priced.order));
         countParts(venue -> row, priced, times);
+    }
+
+    /** An order in dollars ends with the size that it bought. If it stopped short, it also asked for what its rest buys at the limit. */
+    private static long asked(Order order) {
+        Terms terms = order.terms();
+        return terms.inDollars() && order.isFinal() && order.status() != Status.FILLED
+                ? terms.size() + terms.sizeAtLimit(terms.amountMicros() - order.spentMicros())
+                : terms.size();
     }
 
     private static void countOrder(ExecutionFigures row, Order order, int times) {

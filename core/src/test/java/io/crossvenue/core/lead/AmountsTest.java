@@ -8,6 +8,9 @@ import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.desk.VenueTerms;
+import io.crossvenue.core.execution.ExecutionFigures.Measure;
+import io.crossvenue.core.execution.ExecutionQuery;
+import io.crossvenue.core.execution.ExecutionTally;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.ChildState;
@@ -72,6 +75,55 @@ class AmountsTest {
                 .containsExactly(1_004_00L);
         shard.submit(spend(520));
         assertThat(shard.a.child().sizeHundredths()).as("0.52 each").isEqualTo(1_000_00);
+    }
+
+    @Test
+    void aQuoteGoesOnToDearerLevelsAsTheOrderWould() {
+        shard.a.asks(1_000, 100);
+        shard.a.asks(9_000, 1_000);
+
+        Quote quote = shard.leader.quote("T", "C", spend(50));
+
+        assertThat(quote.legs()).extracting(Quote.Leg::size).containsExactly(144_00L);
+        assertThat(quote.shortfall()).isNull();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2000, 20, 94", "100, 2000, 187038"})
+    void aQuoteSpendsWhatRoundedFeesHadReserved(int price, long dollars, long contracts) {
+        shard = new TestShard(new VenueTerms("A", Finality.ORDERED, 100, 3_000, 0, Fees.KALSHI), Outcome.YES);
+        shard.a.asks(price, 1_000_000);
+
+        assertThat(shard.leader.quote("T", "C", spend(dollars)).legs())
+                .extracting(Quote.Leg::size)
+                .containsExactly(Sizes.of(contracts));
+    }
+
+    @Test
+    void aQuoteSaysWhyMoneyWouldBeLeft() {
+        shard.a.asks(1_000, 100);
+        shard.a.asks(9_000, 10);
+        Quote quote = shard.leader.quote("T", "C", spend(50));
+        assertThat(quote.legs()).extracting(Quote.Leg::size).containsExactly(110_00L);
+        assertThat(quote.shortfall()).isEqualTo(Stop.NO_LIQUIDITY);
+
+        shard.change(new DeskChange.SetLimits("T", new Limits(60, 0, 0, 0, 2_000, 500)));
+        assertThat(shard.leader.quote("T", "C", spend(50)).shortfall()).isEqualTo(Stop.SIZE_LIMIT);
+    }
+
+    @Test
+    void aRestThatCouldBuyFractionsIsNotFilledWhenTheMarketRunsOut() {
+        VenueTerms fractions = new VenueTerms("A", Finality.ORDERED, 100, 3_000, 0, Fees.FREE).withSizeStep(1);
+        shard = new TestShard(fractions, Outcome.YES);
+        shard.a.asks(9_000, 1);
+        long order = shard.submit(spend(1).withAmount(1_750_000));
+        shard.a.asks(9_000, 0);
+        shard.a.reports(ChildState.FILLED, 1, fill("x", 9_000, 1, 0));
+        shard.waitMillis(6_000);
+
+        assertThat(shard.order(order))
+                .extracting(Order::status, Order::stop, Order::spentMicros)
+                .containsExactly(Status.CANCELLED, Stop.NO_LIQUIDITY, 900_000L);
     }
 
     @Test
@@ -155,6 +207,11 @@ class AmountsTest {
         assertThat(shard.order(order))
                 .extracting(Order::status, Order::stop, bought -> bought.terms().size())
                 .containsExactly(Status.CANCELLED, Stop.NO_LIQUIDITY, 10_00L);
+        ExecutionTally report = new ExecutionTally(ExecutionQuery.ofAll(ExecutionQuery.By.TRADER));
+        report.add(shard.order(order), version -> null);
+        assertThat(report.total().sum(Measure.ASKED))
+                .as("the other $15 would have bought 15 at the limit")
+                .isEqualTo(25_00);
     }
 
     @Test

@@ -132,6 +132,16 @@ class CustomersMeetTest {
     }
 
     @Test
+    void norIsItPreferredForResting() {
+        shard.a.tells(bid.childId(), ChildState.FILLED, 100, ScriptedVenue.fill("x", 100));
+        shard.a.guarantees = Guarantees.ALL;
+        submit("acme", "bob", Side.BUY, 5_100, TimeInForce.GTC);
+
+        assertThat(shard.a.orders).containsExactly(bid);
+        assertThat(shard.b.orders).hasSize(1);
+    }
+
+    @Test
     void norIsOneWhoseTermsHaveChanged() {
         shard.change(new DeskChange.PutVenues(List.of(A)));
         submit("acme", "bob", Side.SELL, 4_400, TimeInForce.IOC);

@@ -30,14 +30,50 @@ record Spending(Proposals proposals, Liquidity liquidity, Colleagues colleagues)
         Terms terms = taker.terms();
         long micros = freeMicros(taker);
         long room = room(taker);
-        long most = Math.min(room, Math.max(0, micros) / cheapestShown(taker) + Sizes.ONE);
-        List<Offer> offers = colleagues.choose(taker.sized(most), false).offers();
-        long size = affordable(offers, terms, micros, room);
+        long size = affordable(offers(taker, micros, room), terms, micros, room);
         TakingPlan plan = planner.apply(taker.sized(size));
         List<PlanStep> steps = within(plan.steps, terms, micros);
         return steps.isEmpty() && !plan.steps.isEmpty()
                 ? planner.apply(taker.sized(0))
                 : new TakingPlan(plan.choice, steps, plan.givenUp);
+    }
+
+    /** The size that a new order would ask for in all its rounds, if the books stood still and each level were one fill. */
+    long inAllRounds(Taker taker) {
+        Terms terms = taker.terms();
+        long room = room(taker);
+        List<Offer> offers = offers(taker, terms.amountMicros(), room);
+        long tried = 0;
+        long bought = 0;
+        // A fraction can cost more than a whole contract on a cheaper venue, so whole contracts are settled first.
+        for (long unit : new long[] {Sizes.ONE, 1}) {
+            long most = Math.min(room - tried, unit == 1 ? Sizes.ONE - 1 : Offer.size(offers) + Sizes.ONE);
+            for (long step = Long.highestOneBit(most / unit) * unit, end = tried + most; step >= unit; step /= 2) {
+                List<Offer> legs = Planner.split(offers, Side.BUY, Math.min(end, tried + step));
+                long unmet = Sizes.roundDown(Math.min(end, tried + step) - Offer.size(legs), Sizes.ONE);
+                if (costMicros(legs, terms) + Sizes.valueMicros(terms.limit(), unmet) <= terms.amountMicros()) {
+                    tried = Math.min(end, tried + step);
+                    bought = Math.max(bought, Offer.size(legs) + unmet);
+                }
+            }
+        }
+        return bought;
+    }
+
+    static long costMicros(List<Offer> legs, Terms terms) {
+        return Sizes.valueMicros(terms.limit(), Offer.size(legs)) - Offer.surplusMicros(legs, terms);
+    }
+
+    /** Whether the limits on size and position leave a new order no more than this, though money is left. */
+    boolean isCapped(Taker taker, List<Offer> legs) {
+        Terms terms = taker.terms();
+        return room(taker) - Offer.size(legs) < Sizes.ONE
+                && terms.amountMicros() - costMicros(legs, terms) >= Sizes.valueMicros(terms.limit(), Sizes.ONE);
+    }
+
+    private List<Offer> offers(Taker taker, long micros, long room) {
+        long most = Math.min(room, Math.max(0, micros) / cheapestShown(taker) + Sizes.ONE);
+        return colleagues.choose(taker.sized(most), false).offers();
     }
 
     /** Whether it is an order in dollars whose children hold so much of its money that it needs no plan until one has settled. */
@@ -74,11 +110,19 @@ record Spending(Proposals proposals, Liquidity liquidity, Colleagues colleagues)
                 }
             }
         }
-        // With nothing on show, what it last paid stands in.
+        return shown || micros < leastCostLikeLastFill(order);
+    }
+
+    /** With nothing on show, what the order last paid stands in, for the least size of that venue. */
+    private long leastCostLikeLastFill(Order order) {
         Fill last = order.fills().get(order.fills().size() - 1);
-        return shown
-                || micros
-                        < Sizes.valueMicros(last.price(), Sizes.ONE) + Sizes.eachMicros(last.feeMicros(), last.size());
+        long least = liquidity.books(order).stream()
+                .filter(book -> book.venue().equals(last.venue()))
+                .mapToLong(book -> liquidity.rules(book).sizeStep())
+                .findAny()
+                .orElse(Sizes.ONE);
+        return Sizes.valueMicros(last.price(), least)
+                + Sizes.totalMicros(Sizes.eachMicros(last.feeMicros(), last.size()), least);
     }
 
     /**
