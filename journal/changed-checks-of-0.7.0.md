@@ -130,4 +130,11 @@ Another, who wrote none of them, read those that `d30918f5` changed to let a rep
 The limit on added shards [fell from eight to three](shards.md#a-restore-that-forgets), and the two cases of `AddedShardTest` that stand at the limit moved with it. Another has checked that: both still stood at the limit, so they were as strict. The limit is eight again, and so are they.
 `RandomHistory` now adds `DoubtHashes` to the revisions that open a shard, and draws as before. Nobody else has checked that.
 
-The price check [now leaves out an order that the limit on daily loss stopped](loss-limit.md#under-the-campaigns-faults), and one seed in ten draws that limit. `CampaignTest` plays those seeds on top of its 300. Nobody else has checked that.
+Another, who wrote none of them, read those that `0c5d8f96` changed for [the limit on daily loss](loss-limit.md#under-the-campaigns-faults). Nobody else has checked the mends.
+
+| Check | Verdict |
+|---|---|
+| The price check left out an order that ended as `loss-limit` | Weaker, and tightened. A breach explains size that was left, but not a dear fill before it, and no test held the excuse. The size that was cut off now counts as filled at the better price, and the rest is judged as before. `PriceCheckTest` has two cases that pass, and one that is caught and was not before. |
+| That excuse rests on the router's word | Weaker, and mended. `LossCheck` backs it only in runs that have a limit, so in nine seeds of ten the reason was believed unchecked. There it is now `breach-invented`. |
+| `LossCheck`, which is new | It took nothing away. It skipped every trader whose count had once been lifted, and now still judges such a trader's later breach by its sum and role. Its author's three planted bugs show that each violation can fire, but this reader did not repeat them, and no committed test plants one. It believes a breach's own sum and the router's marks, and misses a breach whose loss has gone by the end. |
+| `CampaignTest` plays the seeds that draw the limit on top of its 300 | As strict. No other draw was narrowed. |

@@ -44,7 +44,7 @@ A bug was planted for each of its checks, at $50 on six of those seeds:
 The check is weak in two ways. It sees a missed breach only if the loss lasts to the end, and it believes the sum that a breach records, since it has no marks for that moment.
 
 **The audit has one new excuse.** Seed 730115 once failed at $20 with `price-passed-over`, for an `ioc` order that was cancelled 4 ms after it was acknowledged, just as its trader breached.
-The price check now leaves out an order that ended with the reason `loss-limit`, and no other. `breach-invented` demands that its trader had a breach.
+The price check now excuses the size that was cut off an order that ended with the reason `loss-limit`. [At first](changed-checks-of-0.7.0.md) it left the whole order out. `breach-invented` demands that its trader had a breach.
 
 ## On real processes
 On three routers and two shards, a fall in the market breached a limit of $200. The trader's bid and opening stop were cancelled, and its closing stop stayed. The breach outlasted a restart of all routers, and `admin unkill trader` lifted it.

@@ -69,7 +69,9 @@ public final class Explanation {
                 "%s %s %s, limit %s, %s"
                         .formatted(
                                 Words.of(asked.side()),
-                                asked.inDollars() ? Dollars.moneyText(asked.amountMicros()) + " dollars of" : Sizes.text(asked.size()),
+                                asked.inDollars()
+                                        ? Dollars.moneyText(asked.amountMicros()) + " dollars of"
+                                        : Sizes.text(asked.size()),
                                 Words.of(asked.outcome()),
                                 Dollars.priceText(asked.limit()),
                                 Words.of(asked.timeInForce()) + working(asked))));

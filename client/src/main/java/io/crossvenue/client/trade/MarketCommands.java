@@ -42,8 +42,8 @@ public final class MarketCommands {
                         .gap()
                         .line(
                                 quote,
-                                "Would {side} {filled} " + asked + " at {averageNetPrice} net: total {total}, fees {fees}"
-                                        + why);
+                                "Would {side} {filled} " + asked
+                                        + " at {averageNetPrice} net: total {total}, fees {fees}" + why);
                 OrderView.saving(out, quote);
             });
         }

@@ -75,7 +75,11 @@ public final class RestingPlacement {
                     : 0;
             long lead = price == 0
                     ? Long.MIN_VALUE
-                    : leadMicros(terms, book, price) + (there.equals(CustomerOrders.DESK) || !liquidity.gateway(book).tellsAccountsApart() ? 0 : MEETS_STRANGERS_MICROS);
+                    : leadMicros(terms, book, price)
+                            + (there.equals(CustomerOrders.DESK)
+                                            || !liquidity.gateway(book).tellsAccountsApart()
+                                    ? 0
+                                    : MEETS_STRANGERS_MICROS);
             if (lead > bestLead) {
                 best = new Place(book, price, size);
                 bestLead = lead;
