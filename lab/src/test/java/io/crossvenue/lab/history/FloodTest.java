@@ -1,5 +1,7 @@
 package io.crossvenue.lab.history;
 
+import io.crossvenue.core.desk.Limits;
+import io.crossvenue.core.desk.DeskChange;
 import static io.crossvenue.lab.history.Routers.ANN;
 import static io.crossvenue.lab.history.Routers.buy;
 import static io.crossvenue.lab.history.Routers.key;
@@ -171,6 +173,27 @@ class FloodTest {
         behindAFlood(repeated);
         routers.runFor(200);
         assertThat(behindAFlood(repeated)).containsOnly(entry(id, RefusalCode.DISMISSED));
+    }
+
+    /** Its front would otherwise take the slow answers for a flood that the leader cannot see. */
+    @Test
+    void aRushThatALeaderFallsASecondBehindIsTakenWhole() {
+        routers.ask(front -> front.change("ops", new DeskChange.SetLimits("", Limits.UNSET)));
+        routers.runFor(10_000);
+        Routers.Node follower = routers.follower();
+        routers.leader().host.starve(Routers.exactly(16));
+
+        List<CompletableFuture<Front.Accepted>> answers = new ArrayList<>();
+        for (int order = 0; order < 12_500; order++) {
+            String id = "rush" + order;
+            answers.add(follower.send(front -> front.submit(key(id), buy(1))));
+            routers.runFor(order % 25 == 0 ? 10 : 0);
+        }
+        long waiting = answers.stream().filter(answer -> !answer.isDone()).count();
+        routers.await(() -> answers.stream().allMatch(CompletableFuture::isDone));
+
+        assertThat(answers.stream().filter(CompletableFuture::isCompletedExceptionally).count()).isZero();
+        assertThat(waiting).isGreaterThan(2_000);
     }
 
     /** One front is sent 700 orders a second for 4 s, while each commit takes over 300 ms. */

@@ -71,6 +71,11 @@ final class JamDetector {
         awaitsBacklog = false;
     }
 
+    /** The leader has the queue in sight and bounds it, so answers so far begin no spell. */
+    void explained() {
+        slow = false;
+    }
+
     /** Returns whether this answer ends a spell in which the path was jammed. */
     boolean answered(long tookNs, long nowNs) {
         boolean wasSlow = slow;

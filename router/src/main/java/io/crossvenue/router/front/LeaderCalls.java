@@ -238,6 +238,10 @@ final class LeaderCalls {
             return;
         }
         long nowNs = loop.nowNs();
+        LinkedReplica leader = links.leader();
+        if (leader != null && leader.role().bearsRush()) {
+            throttle.delayExplained();
+        }
         if (madeOrder) {
             throttle.taken(nowNs - call.arrivedNs, submits, nowNs);
         } else {

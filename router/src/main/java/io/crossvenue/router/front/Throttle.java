@@ -68,6 +68,11 @@ final class Throttle {
         jam.leaderChanged(found, nowNs);
     }
 
+    /** See {@link JamDetector#explained}. */
+    void delayExplained() {
+        jam.explained();
+    }
+
     boolean admits(String trader, int unanswered, long nowNs) {
         jam.offered(nowNs);
         if (calm(nowNs)) {

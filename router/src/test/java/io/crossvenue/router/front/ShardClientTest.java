@@ -470,6 +470,7 @@ class ShardClientTest {
                         false,
                         List.of(),
                         1,
+                        false,
                         false));
             }
         }

@@ -60,7 +60,7 @@ public final class OrderQueue<T> {
     /** A flood's queue is short at first, since most of it waits for clients' connections. A longer wait makes them open more. */
     private static final int SEEN_OF_BURST = 3;
 
-    /** A rush may queue this many bursts. */
+    /** At first a rush may queue this many bursts. */
     static final int BURSTS_IN_A_RUSH = 4;
 
     /** Cold code makes turns long. The next slice has an order for each such time of the turn. */
@@ -179,6 +179,11 @@ public final class OrderQueue<T> {
         drain();
     }
 
+    /** Whether a rush waits here, and is young enough to pass. */
+    public boolean bearsRush() {
+        return rushing.size() > limits.inFlood() && time.nowNs() - backlogBeganNs <= BACKLOG_MAX_NS;
+    }
+
     private void add(Waiting<T> order) {
         RoundRobin<Waiting<T>> queue = order.contract.equals(rushContract) ? rushing : waiting;
         queue.add(offered <= limits.backlog() ? EVERYONE : order.trader, order);
@@ -210,10 +215,9 @@ public final class OrderQueue<T> {
         return lead > (offered - offeredBeforeCount) / 4;
     }
 
-    /** Once a rush has lasted for as long as an order may wait, no more may queue than will be let in before then. */
+    /** Once a rush has lasted for as long as an order may wait, as many may queue as will be let in before then. */
     private long borneInRush(long nowNs) {
-        long most = (long) BURSTS_IN_A_RUSH * limits.burst();
-        return nowNs - backlogBeganNs <= waitMaxNs() ? most : Math.min(most, admittedInTime());
+        return nowNs - backlogBeganNs <= waitMaxNs() ? (long) BURSTS_IN_A_RUSH * limits.burst() : admittedInTime();
     }
 
     /** The longest queue whose last order would not time out, at the present pace. */
