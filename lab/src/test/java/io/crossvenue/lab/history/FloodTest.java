@@ -1,7 +1,5 @@
 package io.crossvenue.lab.history;
 
-import io.crossvenue.core.desk.Limits;
-import io.crossvenue.core.desk.DeskChange;
 import static io.crossvenue.lab.history.Routers.ANN;
 import static io.crossvenue.lab.history.Routers.buy;
 import static io.crossvenue.lab.history.Routers.key;
@@ -11,6 +9,8 @@ import static org.assertj.core.api.Assertions.entry;
 
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.RefusalCode;
+import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.order.FixOrigin;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderOptions;
@@ -192,7 +192,10 @@ class FloodTest {
         long waiting = answers.stream().filter(answer -> !answer.isDone()).count();
         routers.await(() -> answers.stream().allMatch(CompletableFuture::isDone));
 
-        assertThat(answers.stream().filter(CompletableFuture::isCompletedExceptionally).count()).isZero();
+        assertThat(answers.stream()
+                        .filter(CompletableFuture::isCompletedExceptionally)
+                        .count())
+                .isZero();
         assertThat(waiting).isGreaterThan(2_000);
     }
 
