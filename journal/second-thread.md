@@ -87,3 +87,5 @@ It was meant for a rush, but on 12 crowded cores it also ran at `desk-peak`. One
 
 So it took 5% of the routers' CPU, and over half of what it saved the leader in writes went on waking it. With the earlier runs above, which never showed a shorter p99, that did not pay for 500 lines and a second way for every socket to work.
 What is given up is the 2 to 16% that one shard gained past its limit. That was not measured again. A contract that fills a thread can now have [a shard of its own](../docs/growth.md#adding-a-shard).
+
+A [wire thread](wire-thread.md) later took whole sessions and links, with their codecs, in place of their bytes.
