@@ -53,7 +53,20 @@ The machine was a poor clock: 12 cores, shared with builds and simulations, at a
 | The statement in a minute | 90 s at first, and 63 and 66 s once each page was fetched while the last was added | Missed |
 
 The statement's sums matched what had been bought in every run. What the overlap gains by itself is not known: a run without it and without the second trader had read all stakes in 12 s and all orders in 25 s more, so the machine's load matters as much.
-Samples of the stacks showed the orders' share in RocksDB's `get`, one for each order of the broker. Reading the archive in sequence is the next thing to try. All of this needs measuring again on a quiet machine.
+Samples of the stacks showed the orders' share in RocksDB's `get`, one for each order of the broker.
+That `get` asked whether a correction had replaced the order. One look ahead now answers for all the orders up to the next one that has been.
+
+The cluster was then built again, with one order for each account, and measured on 12 cores that were set aside for timing. So what the look ahead gains by itself is not known. Each row is one run.
+
+| The aim | Measured | |
+|---|---|---|
+| The statement in a minute | 49.9 s for 2,000,000 rows | Met |
+| One account's positions in 10 ms | 4.4 ms at the median, 8.4 at p99, and 51 for the slowest of 1,000 | Met at p99 |
+| Paying 500,000 holds no order for 50 ms | 2 of 5,072 took longer, and the slowest 61 ms. For a changed result, 5 of 5,379 and 93 ms. | Missed |
+| Nor does a snapshot | In 80 s with all nine replicas' snapshots, 12 of 44,152 took longer, and the slowest 71 ms. In 75 s with none, the slowest took 20 ms. | Missed |
+
+The changed result's five were one stall, at about the start of the sweep, when no router was collecting garbage. Cold code in the first slices would explain it, and smaller first slices are the next thing to try.
+The snapshots' stall was not traced. No second design has been measured for either miss.
 
 ## What it costs elsewhere
 
@@ -61,7 +74,8 @@ Samples of the stacks showed the orders' share in RocksDB's `get`, one for each 
 - A [pick](desk-does-not-fork.md) can put back customers' freed positions [up to the bound on all such rows](bugs/settlements-of-a-dropped-copy.md). Past that the shard says that its positions are in doubt.
 - A pick, and a shard that hears of a contract's result, retirement and freed name all at once, finish their sweeps in one turn. Both follow only a restore.
 - A sum of the desk's positions by trader still reads every position, on a worker.
-- The first reduce-only order after a takeover still visits its trader's open orders, which for a broker can be many.
+- Each of a broker's open orders has an entry in `OpenOrdersOfCustomers`, so that the first close after a takeover visits only its own customer's orders in that contract.
+- A broker has ten times the desk's message rate. With none, as at first, a broker's runaway program had no bound until an operator gave it one.
 - `OrderCostsTest` passed with its budgets unchanged. A trader's fill gains one look-up of its contract's results.
 
 ## Checks

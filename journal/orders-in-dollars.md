@@ -29,9 +29,13 @@ These are simulated runs of both nights with seed 730001, cut to 2,000 contracts
 | | `big-night` | `broker-night` |
 |---|--:|--:|
 | Time to done, p50 and p99, in ms | 17.5 and 72.8 | 19.1 and 76.1 |
-| The same in the ten seconds with most of the rush | 22.5 and 85.0 | 27.1 and 169.0 |
 | Children for each order | 1.415 | 1.493 |
 | Refused | 0 | 0 |
+
+In a second pair, with seed 730002 and little but a rush of 6,000 orders, that rush's p99 was 88.5 and 92.2 ms, and an order had 1.53 and 1.75 children.
+
+On real processes, one short pair at a third of the rate on 12 cores had a p99 of 508 and 658 ms, and the routers took 5.8 and 6.0 ms of CPU for each order. Both audits were clean, and nothing was refused.
+Both runs were far slower than the full scenario is on 32 cores, so that ratio of 1.30 settles little.
 
 The simulator's own second ledger compared all of a contract's customers after each entry, which made that run quadratic. It now compares that list with the whole state.
 
