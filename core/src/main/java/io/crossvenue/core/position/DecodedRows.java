@@ -5,7 +5,8 @@ import java.util.List;
 
 /** The rows that were read or written last, with their positions and hashes, since an order's fills soon follow it. */
 final class DecodedRows {
-    private static final int SLOTS = 1024;
+    /** Every collection copies them all, at over a dozen objects each. Four times as many would spare only a sixth of the decoding. */
+    private static final int SLOTS = 256;
 
     private final byte[][] rows = new byte[SLOTS][];
     private final TraderPosition[] positions = new TraderPosition[SLOTS];
