@@ -77,4 +77,4 @@ Six routers ran again at `bc576656` on 12 cores, with seed 83201 and resting ord
 Nine routers, with seed 83203 on later code, again filled those cores. Their gap was 604 ms, and 70 orders were refused. That audit was clean too.
 
 **The question for separate machines.** On one machine the routers share cores and a disk, and their links have no real delay. So it cannot say whether three routers of eight cores hold `big-night`
-for half an hour, through a zone's loss and a real power cut, nor whether nine carry 2.5 times what three do. `prepare` writes the files for that. It has been tried only on loopback addresses, at 20 orders a second with TLS, and that audit was clean.
+for half an hour, through a zone's loss and a real power cut, nor whether nine carry 2.5 times what three do. `prepare` writes the files for that. [A later entry](separate-machines.md) has the runs.
