@@ -143,6 +143,7 @@ A file describes the code as it was when it was written. [The manual](../README.
 
 - [What an order costs the API threads](api-cost.md)
 - [A leaner front and audit trail](lean-front.md)
+- [Twice the orders on each machine: where the targets stand](orders-on-each-machine.md)
 - [Batching that follows the load](batching.md)
 - [One cycle, and a majority that is sent to first](cycle.md)
 - [A second thread for a leader](second-thread.md)

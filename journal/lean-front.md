@@ -1,7 +1,7 @@
 # A leaner front and audit trail
 
 **The trail's thread now costs 20 µs an order, where it cost 247. The API's threads went only from 185 to 182.** Their targets were 15 and 150, so both are missed.
-One API thread in place of two gave 145, and is not the default. Leaner code saved the API 11% on a crowded machine, and nothing that shows on a quiet one.
+One API thread in place of two gave 145, and [became the default later](orders-on-each-machine.md#one-api-thread-on-four-cores). Leaner code saved the API 11% on a crowded machine, and nothing that shows on a quiet one.
 
 ## Method
 
