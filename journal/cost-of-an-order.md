@@ -71,3 +71,38 @@ CPU was summed over live threads, so it is spoilt where the rehearsal's thread e
 - **The collector's CPU did not fall.** It was 37 µs against 17 at 6,000 a second, and 18 in both at 8,000. So these runs show no gain from its new options, which were chosen on overloaded cores.
 - **`desk-peak` took 0.90 of the cores, which misses 0.75.** Its median to a venue fell from 2.8 ms to 2.0.
 - At 12,000 a second the routers and the lab used 10 of the 12 cores. One run had an election and refused orders there.
+
+## A second look, outside the API
+
+These are shares of the routers' samples, from one profile of each on 12 Xeon cores, about 50 s after the start. `order-path` had 3,000 orders a second on three shards. `big-night` had 2,000 and was overloaded. In `desk-peak`, each router had another collector.
+
+| Threads, % | `order-path` | `desk-peak` | `big-night` |
+|---|--:|--:|--:|
+| Leaders | 24 | 16 | 16 |
+| Followers | 16 | 12 | 9 |
+| The API | 16 | 16 | 26 |
+| The optimising and quick compilers | 13 | 22 | 24 |
+| The rehearsal | 4 | 16 | 4 |
+| Logs; archives | 7; 5 | 2; 2 | 1; 2 |
+| Probes, clocks and heartbeats | 4 | 7 | 4 |
+| The state's hash | 0.3 | 0.6 | 2 |
+
+**A run's first minutes mostly measure its start.** In `desk-peak`, over a third of the CPU is compiling and the followers' [later rehearsals](warm-successor.md), which buy a quick takeover and then end. They were left alone, and a run of several minutes was not measured.
+
+The ledger is about 40% of a follower in `order-path`, and positions are a third of that. Two costs stood out in `big-night`, and each was timed alone on one thread.
+
+| Change | Before | After |
+|---|--:|--:|
+| **The state's hash encodes only the rows that have changed.** Each replica had encoded every session's and contract's row each second, into buffers that G1 treats as huge. These are 10,000 rows, of which 300 changed. | 6.5 ms; 1.8 MB | 0.3 ms; 0.5 MB |
+| **A merged book has a binary form between routers.** This is one of 180 levels, there and back. The big night reads 1,000 a second, though not all cross between routers. | 125 µs; 99 KB | 20 µs; 28 KB |
+
+Three smaller changes were not timed. Contracts' rows are listed from an array (`ContractRows`), where two linked maps had been 60% of the 3 ms for which a shard stopped each second. Position rows are written through one buffer, which was 3% of what shards allocated.
+And `NettyLoop` looks the threads' bean up once, which was a sixth of the heartbeats' thread while a router was late.
+
+Not built, since each is about 1% of the routers or less: a kept digest for orders' tags, binary pings, summing executions as they are archived, and a cheaper record in the venues.
+
+| Target | 0.6.0 | Now | Designs measured |
+|---|--:|--:|---|
+| Two followers: 100 µs an order | About 240 | **Missed.** 390 in the profile above, on slower and crowded cores. It was not timed beside 0.6.0. | Rows that are [patched](adopting-results.md), and followers that only append, which as a stub saved 13% of the routers. |
+| Routers' CPU for an order: 0.5 | 1 | **Missed.** It was 0.75 before these changes, which do little for `order-path`. | Longer cycles, and [six collectors](collector-and-allocation.md#six-collectors-on-the-big-night). |
+| `desk-peak`'s cores: 0.75 | 1 | **Missed.** It was 0.85 to 0.90 before these changes. | No second thread, and other collectors. |
