@@ -6,6 +6,7 @@ This entry has the table, the last changes to the API's threads and the audit tr
 ## The targets
 
 `80b536da` and 0.6.0 ran on one virtual machine with 32 AMD EPYC cores, with default settings. Each round had up to three clusters side by side, on 12, 12 and 6 cores of their own.
+That commit is from before shards got their wire threads, and its collector had a goal of 22 ms for a pause, which has since gone back to 15.
 **Each figure is one run,** with 30 timed seconds. `order-path` had three shards, both skews at 0.5, and 45 s of warm-up, of which 35 were a ramp. Seeds were 691101 to 691105, one for each round.
 "Withheld" is how long the machine's cores waited for the host's in that round. Every audit that ended was clean.
 
@@ -24,7 +25,7 @@ This entry has the table, the last changes to the API's threads and the audit tr
 | 3 | Now, with the quick compiler alone in the routers | 86 / 308 | **0** | 4,392 |
 | 5; **64** | `ten-desks` on all 32 cores, 38 timed seconds: now | 50 / 1,500 | 26,327 | 2,305 |
 
-The two runs without an audit were our mistake. Each run was allowed 125 s, and the audit of 450,000 orders had not ended after some 35 s. Rounds 1, 4 and 5 were disturbed, so their times prove little, though each pair shared the disturbance.
+The two runs without an audit were our mistake. Each run was allowed 125 s, and the audit of 450,000 orders had not ended after some 35 s. The audit has one thread, and in a profile no part of it stood out. Rounds 1, 4 and 5 were disturbed, so their times prove little, though each pair shared the disturbance.
 
 | Target | 0.6.0 | Now | Verdict | Designs measured |
 |---|--:|--:|---|---|
@@ -35,8 +36,8 @@ The two runs without an audit were our mistake. Each run was allowed 125 s, and 
 | `desk-peak`: no slower to a venue | 4.0 ms | 2.4 | Met | |
 | Cold on six cores: none refused | 5,917 | About 3,650 | **Missed** by default | One API thread against two, below; the quick compiler alone, which meets it |
 | `ten-desks`: none refused, p99 under 200 ms | Not run | 26,327; 1,500 ms | **Missed** | [A ramp, cores for each router, and eight API threads](storms-of-moves.md#measured), all on earlier code |
-| The API's threads: 150 µs | About 450 | [145](lean-front.md#turns) at 8,000 a second, and 262 at 3,000 | Met only at the higher rate | Two threads, 182; one, 145 |
-| The trail's thread: 15 µs | About 210 | 23 at 3,000 a second, and 20 in `ten-desks` | **Missed** | [Less hashing](lean-front.md#the-trail), 20 at 8,000; the scans below, not timed at 8,000 |
+| The API's threads: 150 µs | About 450, in `hot-shard`'s rush | [145](lean-front.md#turns) at 8,000 a second, and 262 at 3,000 | Met only at the higher rate | Two threads, 182; one, 145 |
+| The trail's thread: 15 µs | About 210, in the same | 23 at 3,000 a second, and 20 in `ten-desks` | **Missed** | [Less hashing](lean-front.md#the-trail), 20 at 8,000; the scans below, not timed at 8,000 |
 
 - **The p99 at 8,000 is worse than at `853b3236`,** which had 48 to 50 ms. Two changes could be the cause, and they were not timed apart. The collector's pauses were now 18 to 26 ms, after their goal went from 15 to 22. And one API thread is busier than two, so its turns are longer.
 - **Cold starts are lost to the optimising compiler.** On six cores it still took 0.9 of a core in the timed part, and the rehearsal another 0.4. Nearly all refusals came in the first 15 s.
@@ -104,7 +105,8 @@ So no call has changed by more than the noise. The command line is still the slo
 ## The shortcuts, tested from outside
 
 A model that had not written `RepeatedHead` sent some 20,000 odd but legal requests to real routers, with and without TLS. They were pipelined, split and chunked, had other spellings of their headers, changed their keys and dates on one connection, and used keys that were revoked meanwhile.
-No answer was wrong. In the last three runs, of about 2,000 requests each, every request with a valid key had its line in the trail, with the right trader, terms, status and order.
+No answer was wrong. Three first submits got a repeat's 200, with the right order. The two that we traced came at an election, when the front repeats its call.
+Three runs of about 2,000 requests each were compared with the trail in order of time. Every request with a valid key had its line in the trail, with the right trader, terms, status and order.
 The 169 lines that one of them lacked were of wrong keys past 100 a second, and its gaps counted exactly 169.
 
 The console's `AnyOrderTest` once timed out on a busy machine, and its log was lost. Two runs of the class and 40 of the failed case, under load, did not repeat that. Its 63 s point to the first wait, which is for "Live on router 0".
