@@ -28,5 +28,5 @@ Each of these was one run, on two shards and up to three routers.
 
 - [Settlements still counted what a dropped copy paid](settlements-of-a-dropped-copy.md), where a pick left positions in doubt. That case has since been fixed.
 - Undoing an adjustment from before a trader became a broker gave it a position with no account. No order or new adjustment could close that, and its result paid it. Now the contract's shard lets an adjustment reduce such a position (`BrokerCommandsTest.anAdjustmentMayReduceAPositionOfATradersFormerRole`).
-- The desk's message rate does not bind a broker. One figure cannot suit both a person and two million customers, `/v1/me` shows the rate that is in force, and a broker's own limit binds it.
+- The desk's message rate did not bind a broker, which [now has ten times that rate](../brokers-customers.md). One figure cannot suit both a person and two million customers, `/v1/me` shows the rate that is in force, and a broker's own limit binds it.
 - The first close after a takeover visits all of its broker's open orders. That costs time once, and gives no wrong answer.
