@@ -34,8 +34,12 @@ These are simulated runs of both nights with seed 730001, cut to 2,000 contracts
 
 In a second pair, with seed 730002 and little but a rush of 6,000 orders, that rush's p99 was 88.5 and 92.2 ms, and an order had 1.53 and 1.75 children.
 
-On real processes, one short pair at a third of the rate on 12 cores had a p99 of 508 and 658 ms, and the routers took 5.8 and 6.0 ms of CPU for each order. Both audits were clean, and nothing was refused.
-Both runs were far slower than the full scenario is on 32 cores, so that ratio of 1.30 settles little.
+Two short pairs ran on real processes, on 12 cores, with 3,000 contracts and no kill. All four audits were clean, and nothing was refused. The pairs disagree, so only the full scenario on quiet cores can show the aim of 1.25.
+
+| Orders a second | p99 of `big-night`, in ms | Of `broker-night` | Ratio | Routers' CPU for each order, in ms |
+|--:|--:|--:|--:|---|
+| 1,218 | 508 | 658 | 1.30 | 5.8 and 6.0 |
+| 839 | 160 | 117 | 0.73 | 7.7 and 6.9 |
 
 The simulator's own second ledger compared all of a contract's customers after each entry, which made that run quadratic. It now compares that list with the whole state.
 
