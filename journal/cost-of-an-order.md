@@ -96,7 +96,7 @@ The ledger is about 40% of a follower in `order-path`, and positions are a third
 | **The state's hash encodes only the rows that have changed.** Each replica had encoded every session's and contract's row each second, into buffers that G1 treats as huge. These are 10,000 rows, of which 300 changed. | 6.5 ms; 1.8 MB | 0.3 ms; 0.5 MB |
 | **A merged book has a binary form between routers.** This is one of 180 levels, there and back. The big night reads 1,000 a second, though not all cross between routers. | 125 µs; 99 KB | 20 µs; 28 KB |
 
-Three smaller changes were not timed. Contracts' rows are listed from an array (`ContractRows`), where two linked maps had been 60% of the 3 ms for which a shard stopped each second. Position rows are written through one buffer, which was 3% of what shards allocated.
+Three smaller changes were not timed. Contracts' rows are listed from an array (`RowsByContract`), where two linked maps had been 60% of the 3 ms for which a shard stopped each second. Position rows are written through one buffer, which was 3% of what shards allocated.
 And `NettyLoop` looks the threads' bean up once, which was a sixth of the heartbeats' thread while a router was late.
 
 Not built, since each is about 1% of the routers or less: a kept digest for orders' tags, binary pings, summing executions as they are archived, and a cheaper record in the venues.

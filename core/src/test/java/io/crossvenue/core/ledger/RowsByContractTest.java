@@ -8,12 +8,12 @@ import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
-class ContractRowsTest {
+class RowsByContractTest {
     @Test
     void itKeepsTheRowsAndTheOrderOfALinkedMap() {
         Random random = new Random(1);
         Map<String, Integer> plain = new LinkedHashMap<>();
-        ContractRows<Integer> rows = new ContractRows<>();
+        RowsByContract<Integer> rows = new RowsByContract<>();
         for (int step = 0; step < 3_000; step++) {
             String contract = "C" + random.nextInt(30);
             if (random.nextBoolean()) {
@@ -23,10 +23,10 @@ class ContractRowsTest {
                 plain.remove(contract);
                 rows.remove(contract);
             }
-            ContractRows<Integer> copy = new ContractRows<>();
+            RowsByContract<Integer> copy = new RowsByContract<>();
             copy.copyFrom(rows);
             boolean keepsTheCopy = random.nextBoolean();
-            ContractRows<Integer> other = keepsTheCopy ? rows : copy;
+            RowsByContract<Integer> other = keepsTheCopy ? rows : copy;
             rows = keepsTheCopy ? copy : rows;
             other.put("C" + random.nextInt(30), -1);
             other.remove("C" + random.nextInt(30));

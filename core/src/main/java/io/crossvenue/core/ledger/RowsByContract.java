@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * One row for each contract, in the order in which they first came. Every replica lists them each second. Walking a linked map of
  * 10,000 held its thread up for a millisecond, so they are in an array.
  */
-final class ContractRows<T> {
+final class RowsByContract<T> {
     private Map<String, Integer> places = new HashMap<>();
 
     /** Whether a copy may have the same places. They seldom change, and copying them would hold up a takeover. */
@@ -21,7 +21,7 @@ final class ContractRows<T> {
     private final List<@Nullable T> rows = new ArrayList<>();
 
     /** For one that is empty. */
-    void copyFrom(ContractRows<T> other) {
+    void copyFrom(RowsByContract<T> other) {
         places = other.places;
         shared = true;
         other.shared = true;
