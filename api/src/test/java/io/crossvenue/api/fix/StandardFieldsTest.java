@@ -15,7 +15,7 @@ import quickfix.DataDictionary;
 /** Every field that FIX 4.4 allows in an order or a replacement is read, is refused, or is listed here as harmless. */
 class StandardFieldsTest {
     private static final Set<Integer> READ =
-            Set.of(1, 11, 18, 37, 38, 40, 41, 44, 54, 55, 59, 60, 99, 100, 111, 126, 762);
+            Set.of(1, 11, 18, 37, 38, 40, 41, 44, 54, 55, 59, 60, 99, 100, 111, 126, 152, 762);
     private static final Set<Integer> LABELS = Set.of(58, 66, 354, 355, 376, 377, 453, 494, 513, 526, 583);
     private static final Set<Integer> BOOKING = Set.of(
             12, 13, 70, 75, 78, 81, 203, 229, 427, 479, 480, 481, 497, 528, 529, 544, 581, 582, 589, 590, 591, 635, 660,
@@ -51,6 +51,17 @@ class StandardFieldsTest {
                     .asString()
                     .contains(dictionary.getFieldName(tag) + "(" + tag + ")", "is not supported");
         });
+        assertThat(bench.cluster.all()).singleElement().matches(order -> order.amendmentCount() == 0);
+    }
+
+    @Test
+    void aReplacementCannotGiveAnAmount() {
+        alice.send("D", "11=a|" + BUY_100);
+        alice.take();
+
+        alice.send("G", "11=b|41=a|" + BUY_100 + "|152=9");
+
+        assertThat(alice.heard(58)).singleElement().asString().contains("CashOrderQty(152) is only for a new IOC buy");
         assertThat(bench.cluster.all()).singleElement().matches(order -> order.amendmentCount() == 0);
     }
 
