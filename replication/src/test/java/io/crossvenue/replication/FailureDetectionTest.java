@@ -87,6 +87,22 @@ class FailureDetectionTest {
     }
 
     @Test
+    void soDoesOneThatNoticesLater() {
+        Cluster cluster = Cluster.running(3).settled();
+        int warm = cluster.follower(2);
+        int cold = cluster.follower(1);
+        cluster.host(cold).kill();
+        cluster.start(cold);
+        cluster.awaitReady().world.runFor(Duration.ofMillis(500));
+
+        cluster.stallShard(warm, Duration.ofMillis(40));
+        cluster.host(cluster.leader()).kill();
+
+        assertThat(isElectedWithin(cluster, 50)).isTrue();
+        assertThat(cluster.leader()).isEqualTo(warm);
+    }
+
+    @Test
     void aLeaderWhoseShardIsStuckIsReplacedThoughItsProcessRuns() {
         Cluster cluster = Cluster.running(3).settled();
         cluster.stallShard(cluster.leader(), Duration.ofSeconds(10));

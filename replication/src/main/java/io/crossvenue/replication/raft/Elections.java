@@ -204,6 +204,9 @@ final class Elections {
             }
             return false;
         }
+        if (tied && awaitsTurn && turnOf(group.self()) == 0 && askedAgainFor.add(from)) {
+            return false; // It noticed after the asker, and is about to stand. If it cannot, it answers the next request.
+        }
         if (gaveWayTo.add(from)) {
             if (node.isCanvassing()) {
                 node.standDown(node.term());
@@ -225,6 +228,7 @@ final class Elections {
     private void loseLeader(ReplicationEvent event, String how) {
         int lostLeader = knownLeader;
         awaitsTurn = true;
+        askedAgainFor.clear();
         knownLeader = -1;
         node.standDown(node.term());
         standIn(turnOf(group.self()) * turnNs());
