@@ -45,10 +45,29 @@ We sampled the successor's stack in two takeovers of `big-night`, at a third of 
 | For 75 to 100 ms more | Turns of tens of milliseconds, until the first child had been planned, committed and sent. |
 | The rest of the second | Ordinary orders, with the usual flat profile. In one of the two, resuming the streams of the dead router's traders took 18% after 0.4 s. |
 
-We had suspected queries, venues' lists, repeats and the rebuilding of claims. None of them showed. So two things were changed.
+We had suspected queries, venues' lists, repeats and the rebuilding of claims. None of them showed. So two things were changed at first.
 
 - **Short turns until the logons are answered.** For at most 50 ms, a new leader lets in four orders in a turn, where it let in 32 to 256. It never idles for that.
 - **A cheaper copy.** The two ledgers share each trader's FIX sessions and epochs, and the contracts' places in their tables, until one of them changes.
+
+## Reads of 64 bytes
+The samples hid the largest cause, which showed once we split the orders by their traders' routers. In the first 0.6 s, those on the new leader's router were acknowledged in about 200 ms, and those on the other survivor in 800.
+
+Netty shrinks a quiet socket's reads to 64 bytes, and a follower's links from other fronts are quiet. Each full read makes the next larger, but we allow one read in a turn. A backlog of 30 KB came as 64, 128, 192, 256, 320, 384, 448, 512, 8,192 and 19,504 bytes.
+With a new leader's turns of 50 ms or more, that was half a second. The FIX logons of the dead router's traders waited on the same links. **Reads now start at 4 KB,** and one full read is followed by the largest. `RealNetworkTest` has the case.
+
+These are the first takeover of one run before the three changes and one after, with seed 700311 and clean audits. Other changes landed in between, and the cores were noisy.
+
+| Median ms to done on the hot shard, of orders due 0.2 to 0.4 s after the kill | Before | After |
+|---|--:|--:|
+| Traders on the new leader's router | 355 | 200 |
+| On the other survivor | 1,131 | 212 |
+| On the dead router | 1,235 | 499 |
+
+## The wrong successor, again
+That second run had the worse p99, at 2,946 ms against 1,512, and refused 6 orders. In its second takeover, a router that had been serving for 2 s won both shards from a warm one.
+The cold one had noticed the death 50 ms sooner, so it had waited out its turn and asked for pre-votes. The warm one answered that request as it gave up the leader, a moment before it would have stood itself.
+**The first in line now passes over one such request,** if the logs are equal. If it then cannot stand, it answers the next, a beat later. `FailureDetectionTest.soDoesOneThatNoticesLater` fails without that.
 
 ## Why a killed router is noticed late
 A closed link is proof enough, but it comes late. We killed a small program with a router's memory, 2 GB in huge pages and 350 MB in small ones, and timed the close of its loopback connections on Linux. Each cell has two runs, in ms.
@@ -73,7 +92,7 @@ Under loss, an election for lost heartbeats may come before the rule does.
 | They take 35 ms each way | 3.6; 3.3; 3.1; 3.8 | 2.6; 3.3; 3.1; 2.7 |
 | Its syncs take 50 ms | 3.4; 4.1; 3.9; 3.6 | 2.4; 3.1; 2.9; 2.6 |
 
-The second design gains at most 1.1 s. It was reverted, because trouble that strikes every router at once shows in one router's figures first, and would then be most of a needless move.
+The second design gains at most 1.1 s. It is `3549d1d7`, and was reverted, because trouble that strikes every router at once shows in one router's figures first, and would then be most of a needless move.
 Loss towards the venues alone, which took [5.4 s on real processes](quickest-leader.md#late-replies), was not played again.
 
 ## Copying the archive
