@@ -55,3 +55,4 @@ Two real runs had TLS on every router's links, on a machine so crowded that each
 | `chaos` as it stands, seed 970002 | All | **Failed:** 2,430 orders were never seen to end, and 45 were seen late. No safety rule was broken, over 16,743 children. |
 
 In `chaos` the traders were seconds behind from the first five seconds, before any fault, and never got their 1,800 TLS sessions up. An order waited 3 s in the load itself (p50). So it shows little about the routers' liveness.
+[Later runs](wire-thread.md#timed) of both, on cores of their own and with 100 traders, were clean. `chaos` was not run again with 1,800.

@@ -51,7 +51,7 @@ These are on 32 EPYC cores, the single thread first, and all audits were clean. 
 - The longest gap without a child, at the leader's death, was 87 ms on one thread and 97 with the wire.
 - Outside its rush, the doubled night had a p99 of about 85 ms in both designs.
 
-Two pairs on 12 Xeon cores, which are much slower, show what the room is worth. Both were audited clean. Other work shared the machine, so they are rough.
+Two pairs on 12 Xeon cores, which are much slower, show what the room is worth. Both were audited clean. Other work shared the machine, and the wire thread still relayed a router's own fronts, so they are rough.
 
 | Traffic | p99, one thread | Wire | Routers' CPU |
 |---|--:|--:|--:|
@@ -63,11 +63,14 @@ So a quiet desk pays some CPU. We kept one design for all, since a setting would
 A scenario that we had not tuned to had larger orders, a crowd on both sides, a crowd of sellers beside a venue that lost or delayed 60% of its acknowledgements, and a kill in a third crowd.
 On those 12 cores the wire thread refused none of its 40,247 orders, with a p99 of 274 ms and a clean audit. The single thread was not run on it.
 
+The final code also had three runs there with clean audits. Two were under TLS with 100 traders, and refused nothing: `failover` (seed 970031), and `chaos` through its first 88 s (970032).
+The third was `flood` (970033), since fronts' calls no longer wait in a socket. It took 1,600 orders a second, and a cancel's p99 was 744 ms. There is no run of the single thread beside it.
+
 ## A rush that was refused for no need
-The doubled rush brings about 6,100 orders a second to one leader, which took about 5,000. The leader would have let 6,000 wait, and fewer than that were refused. So we infer that the fronts refused them, since they take two seconds of slow answers for a flood that the leader cannot see.
+The doubled rush brings about 6,100 orders a second to one leader. By the refusals, it took about 5,000. The leader would have let 6,000 wait, and fewer than that were refused. So we infer that the fronts refused them, since they take two seconds of slow answers for a flood that the leader cannot see.
 
 A leader now tells its fronts while it bears a rush, and they then wait. After 3 s it also lets as many wait as it will take in time (`c481531b`). In the simulator, a slow leader that fell a second behind refused orders before, and now refuses none (`FloodTest`).
-That is waiting in place of refusing, and adds no capacity.
+That is waiting in place of refusing, and adds no capacity. **The doubled night has not been run on real processes since.**
 
 ## What failed
 - **More inlining and four compilers,** in the last row above. The optimisers were still at work in the rush.
@@ -85,4 +88,4 @@ That is waiting in place of refusing, and adds no capacity.
 
 These are single runs, and did not alternate with 0.6.0, whose figures are earlier ones. No decision changed, so the price was not simulated again.
 
-`hot-shard` is within about 10 ms of what free CPU gives, so what is left there is routing. The doubled rush needs another fifth off the leader's thread, and only the ledger and the planner are large enough to give it.
+`hot-shard` is within about 15 ms of what free CPU gives, so most of what is left there is routing. The doubled rush needs another fifth off the leader's thread, and only the ledger and the planner are large enough to give it.
