@@ -30,6 +30,7 @@ import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Ann may lose $500 a day. */
@@ -280,6 +281,52 @@ class LossLimitTest {
 
         quote(falling, "0.43", "0.45");
         assertThat(isBreachedOn(1)).isTrue();
+    }
+
+    /** With no limit, her profit was last read as yesterday began. */
+    @ParameterizedTest
+    @CsvSource({"600, false", "-600, false", "600, true"})
+    void aShardThatIsAwayAsADayBeginsDoesNotCarryYesterdayIntoIt(long yesterday, boolean restarts) {
+        routers = Routers.spread(1, 2, 5);
+        startADayInAMinute();
+        routers.runFor(65_000);
+        lose(contractOn(1), yesterday);
+        startADayInAMinute();
+        List<Node> away = routers.majorityOnlyOf(1);
+        (restarts ? routers.nodes : away).forEach(node -> node.host.kill());
+        if (restarts) {
+            startAllBut(away);
+        }
+        routers.runFor(70_000);
+        away.forEach(Node::start);
+        routers.runFor(10_000);
+
+        limitAnn();
+        routers.runFor(2_000);
+        assertThat(isBreached()).isFalse();
+
+        lose(contractOn(0), 501);
+        assertThat(ann().loss().breachMicros()).isEqualTo(501_000_000);
+    }
+
+    @Test
+    void aLossThatWasMadeGoodWhileThereWasNoLimitInventsNoBreach() {
+        routers = Routers.spread(1, 2, 5);
+        limitAnn();
+        lose(contractOn(1), 400);
+        change(new DeskChange.SetLimits("ann", Limits.UNSET));
+        routers.runFor(2_000);
+        lose(contractOn(1), -400);
+        lose(contractOn(0), 200);
+        routers.majorityOnlyOf(1).forEach(node -> node.host.kill());
+        routers.runFor(3_000);
+
+        var unused = routers.send(front -> front.change("ops", new DeskChange.SetLimits("ann", LIMIT)));
+        routers.runFor(10_000);
+
+        assertThat(isBreached()).isFalse();
+        lose(contractOn(0), 400);
+        assertThat(ann().loss().breachMicros()).isEqualTo(600_000_000);
     }
 
     /** On five routers and two shards, Ann is limited and holds 10,000 of the contract that is returned, at 0.50. */

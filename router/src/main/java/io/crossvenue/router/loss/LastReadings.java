@@ -52,6 +52,11 @@ final class LastReadings {
         byShard.put(shard, reading);
     }
 
+    /** The dates stay, so that these replace the older readings of a router that is down. */
+    void forgetProfits() {
+        byShard.replaceAll((shard, reading) -> new Reading(reading.atMicros(), Map.of()));
+    }
+
     void askOthers() {
         if (dial != null) {
             dial.run();

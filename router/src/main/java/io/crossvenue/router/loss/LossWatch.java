@@ -94,11 +94,20 @@ public final class LossWatch {
                     .toList();
         }
         if (watched.isEmpty()) {
-            shards.clear();
+            stopWatching();
             // Days begin on the minute.
             checkIn((MINUTE_MICROS - rule.nowMicros() % MINUTE_MICROS) * 1_000);
         } else {
             read();
+        }
+    }
+
+    /** A reading that nobody renews is soon not its shard's last word, and would count old losses if that shard were away. */
+    private void stopWatching() {
+        if (!shards.isEmpty()) {
+            shards.clear();
+            readings.forgetProfits();
+            file.save(new LossFile.Contents(readings.all(), List.of()));
         }
     }
 
