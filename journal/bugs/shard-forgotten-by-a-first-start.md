@@ -10,3 +10,6 @@ A second hole lay behind it. A front asked no other shard about a contract that 
 If any shard finds a loss, and the restored log is new or older than `retentionDays`, the desk records `DoubtHashes` before another shard reopens. From then on a front treats every contract as one that names its shard.
 
 **Tests.** In `AddedShardTest`: `andSoItDoesIfShard0NeverTraded`, `aContractThatTheRestoredFoldersPlaceByItsHashLetsNoRepeatTrade`, `noReadCallsAForgottenOrderUnknownWhileItsShardIsSought`, `aVenueWithOneSessionToSpareIsAskedAboutEachShardInTurn` and `atKalshiShard0sOwnListFindsAForgottenShard`.
+
+**A hole in the search,** found by a model-run tester. A venue with one session to spare is asked in rounds 100 ms apart. If it was slow to free the last round's session, it refused the whole next round, which ended the search with shards unasked.
+A round of refusals now ends it only if the round before had no session either, so such a venue has over a second. `aVenueThatIsSlowToFreeTheSearchsOwnSessionHidesNoShard` fails without that. A venue that takes longer still ends the search.

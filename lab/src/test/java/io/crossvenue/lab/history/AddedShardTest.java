@@ -334,6 +334,26 @@ class AddedShardTest {
     }
 
     @Test
+    void aVenueThatIsSlowToFreeTheSearchsOwnSessionHidesNoShard() {
+        start(1, 3);
+        IntStream.range(0, 3).forEach(each -> routers.addShard(false));
+        tradeOnAnAddedShard();
+        routers.nodes.forEach(node -> node.machine.powerOff());
+        allowSessions(2);
+        long queriesBefore = routers.venue.stats().queries();
+
+        restoreInitsFolders();
+        routers.await(() -> routers.venue.stats().queries() > queriesBefore + 1); // Shard 0 and a probe have asked.
+        allowSessions(1);
+        routers.runFor(500);
+        assertThat(routers.count(RouterEvent.FORGOTTEN_SHARD_FOUND)).isZero();
+        allowSessions(5);
+
+        awaitOpen();
+        assertNoRepeatOnShard0();
+    }
+
+    @Test
     void atKalshiShard0sOwnListFindsAForgottenShard() {
         routers = Routers.onKalshi(1);
         DeskChange first = new DeskChange.PutTraders(List.of(ANN));

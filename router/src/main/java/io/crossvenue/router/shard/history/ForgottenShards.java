@@ -43,6 +43,9 @@ final class ForgottenShards {
     /** The highest shard of which the venue has shown a child. */
     private int highestSeen;
 
+    /** Whether a probe of the last round had a session, which the venue may be slow to free. */
+    private boolean heldASession;
+
     ForgottenShards(RouterContext context, LeaderTerm term, RouterSettings.VenueEndpoint venue) {
         this.context = context;
         this.term = term;
@@ -120,13 +123,15 @@ final class ForgottenShards {
         }
     }
 
-    /** A refusal shows that a shard never traded here only if no other probe held a session, and the venue takes shard 0's logon. */
+    /** A refusal shows that a shard never traded here only if no other probe has just held a session, and the venue takes shard 0's logon. */
     private void conclude(Map<Integer, Finding> findings, Consumer<List<Integer>> then) {
         List<Integer> left = findings.keySet().stream()
                 .filter(shard -> findings.get(shard) == Finding.NO_SESSION || findings.get(shard) == Finding.CUT_SHORT)
                 .toList();
         boolean allRefused = findings.values().stream().allMatch(Finding.NO_SESSION::equals);
-        if (left.isEmpty() || (allRefused && term.leader.gateway(name).inContact())) {
+        boolean refusedForGood = allRefused && !heldASession && term.leader.gateway(name).inContact();
+        heldASession = !allRefused;
+        if (left.isEmpty() || refusedForGood) {
             then.accept(List.of());
         } else {
             term.after(left.size() < findings.size() ? AGAIN_NS : FAILED_AGAIN_NS, () -> then.accept(left));
