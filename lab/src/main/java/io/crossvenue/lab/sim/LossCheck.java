@@ -20,7 +20,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -52,13 +54,17 @@ final class LossCheck {
 
     private final AfterTrading after;
     private final Violations violations;
-    private final long limitMicros;
+    private final Judge judge;
     private final List<String> traders;
 
     LossCheck(AfterTrading after, Violations violations) {
         this.after = after;
         this.violations = violations;
-        limitMicros = after.scenario().deskLimits().dailyLossMicros();
+        judge = new Judge(
+                after.scenario().deskLimits().dailyLossMicros(),
+                after.cluster()::shardOf,
+                violations,
+                after.world()::count);
         traders = IntStream.range(0, after.scenario().traders())
                 .mapToObj(Scenario::traderName)
                 .toList();
@@ -75,7 +81,7 @@ final class LossCheck {
             List<Order> own = heard.stream()
                     .filter(order -> order.key().trader().equals(name))
                     .toList();
-            judge(trader, leastLosses.getOrDefault(name, 0L), own);
+            judge.trader(trader, leastLosses.getOrDefault(name, 0L), own);
             if (!trader.broker()) {
                 change(new DeskChange.SetLimits(name, OUT_OF_REACH));
                 change(new DeskChange.SetKill(new Kill(Kill.Scope.TRADER, name), false));
@@ -83,36 +89,39 @@ final class LossCheck {
         }
     }
 
-    private void judge(Trader trader, long leastLossMicros, List<Order> orders) {
-        LossCount count = Objects.requireNonNullElse(trader.loss(), LossCount.FIRST);
-        List<Order> stopped =
-                orders.stream().filter(order -> order.stop() == Stop.LOSS_LIMIT).toList();
-        if (count.breachedAtMicros() != 0 && (trader.broker() || count.breachMicros() <= limitMicros)) {
-            violations.add("breach-invented", trader.describeBreach());
+    /** Judges what has been read of one trader. */
+    record Judge(long limitMicros, ToIntFunction<String> shardOf, Violations violations, Consumer<Happening> count) {
+        void trader(Trader trader, long leastLossMicros, List<Order> orders) {
+            LossCount loss = Objects.requireNonNullElse(trader.loss(), LossCount.FIRST);
+            List<Order> stopped = orders.stream()
+                    .filter(order -> order.stop() == Stop.LOSS_LIMIT)
+                    .toList();
+            if (loss.breachedAtMicros() != 0 && (trader.broker() || loss.breachMicros() <= limitMicros)) {
+                violations.add("breach-invented", trader.describeBreach());
+            }
+            if (loss.liftedAtMicros() != 0) {
+                return; // Turning its kill switch off began a count that its positions do not show.
+            }
+            if (loss.breachedAtMicros() != 0) {
+                count.accept(Happening.TRADER_IN_BREACH);
+                stopped.forEach(order -> checkNoneOpensAfter(order, orders));
+            } else if (!stopped.isEmpty()) {
+                violations.add("breach-invented", stopped.get(0).id() + " was stopped, and its trader has no breach");
+            } else if (leastLossMicros > limitMicros && !trader.broker()) {
+                violations.add("breach-missed", trader.name() + " has lost " + Dollars.moneyText(leastLossMicros));
+            } else if (!trader.broker()) {
+                count.accept(Happening.TRADER_WITHIN_THE_LIMIT);
+            }
         }
-        if (count.liftedAtMicros() != 0) {
-            return; // Turning its kill switch off began a count that its positions do not show.
-        }
-        if (count.breachedAtMicros() != 0) {
-            after.world().count(Happening.TRADER_IN_BREACH);
-            stopped.forEach(order -> checkNoneOpensAfter(order, orders));
-        } else if (!stopped.isEmpty()) {
-            violations.add("breach-invented", stopped.get(0).id() + " was stopped, and its trader has no breach");
-        } else if (leastLossMicros > limitMicros && !trader.broker()) {
-            violations.add("breach-missed", trader.name() + " has lost " + Dollars.moneyText(leastLossMicros));
-        } else if (!trader.broker()) {
-            after.world().count(Happening.TRADER_WITHIN_THE_LIMIT);
-        }
-    }
 
-    private void checkNoneOpensAfter(Order stopped, List<Order> orders) {
-        SimCluster cluster = after.cluster();
-        orders.stream()
-                .filter(order -> cluster.shardOf(order.key().contract())
-                        == cluster.shardOf(stopped.key().contract()))
-                .filter(order -> order.timeline().firstVersion() > stopped.version())
-                .filter(order -> !order.submitted().options().reduceOnly())
-                .forEach(order -> violations.add("breach-ignored", order.id() + " came after " + stopped.id()));
+        private void checkNoneOpensAfter(Order stopped, List<Order> orders) {
+            orders.stream()
+                    .filter(order -> shardOf.applyAsInt(order.key().contract())
+                            == shardOf.applyAsInt(stopped.key().contract()))
+                    .filter(order -> order.timeline().firstVersion() > stopped.version())
+                    .filter(order -> !order.submitted().options().reduceOnly())
+                    .forEach(order -> violations.add("breach-ignored", order.id() + " came after " + stopped.id()));
+        }
     }
 
     /** A position with no mark leaves its trader's loss unknown, which counts as 0. */

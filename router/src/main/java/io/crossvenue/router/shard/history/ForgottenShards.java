@@ -129,7 +129,8 @@ final class ForgottenShards {
                 .filter(shard -> findings.get(shard) == Finding.NO_SESSION || findings.get(shard) == Finding.CUT_SHORT)
                 .toList();
         boolean allRefused = findings.values().stream().allMatch(Finding.NO_SESSION::equals);
-        boolean refusedForGood = allRefused && !heldASession && term.leader.gateway(name).inContact();
+        boolean refusedForGood =
+                allRefused && !heldASession && term.leader.gateway(name).inContact();
         heldASession = !allRefused;
         if (left.isEmpty() || refusedForGood) {
             then.accept(List.of());
