@@ -205,8 +205,8 @@ final class Elections {
             return false;
         }
         if (tied && awaitsTurn && turnOf(group.self()) == 0 && askedAgainFor.add(from)) {
-            return false; // It noticed after the asker, and is about to stand. If it cannot, it answers the next
-            // request.
+            // This replica noticed after the asker, and is about to stand. If it cannot, it answers the next request.
+            return false;
         }
         if (gaveWayTo.add(from)) {
             if (node.isCanvassing()) {
