@@ -16,6 +16,7 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [Size that may be there is in doubt](size-in-doubt.md)
 - [Waiting for refills](waiting-for-refills.md)
 - [A shorter peak](shorter-peak.md)
+- [The peak, near the limit of its price rule](peak-near-its-limit.md)
 - [One crumb for each order](one-crumb.md)
 - [A child at a broken feed's last price](broken-feed-probe.md)
 - [Reaching past a leg](free-reach.md)
