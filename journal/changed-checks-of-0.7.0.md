@@ -99,7 +99,7 @@ A fifth, who wrote none of them, read those that came with icebergs, slices, sto
 | `IcebergTest`: an idle iceberg may be planned twice in 3 s | Left so. The stricter form was never committed. The fault that it guards against, a look in each round, makes twelve plans. |
 | `LossLimitTest` waits a second more for a breach | Rightly relaxed. The limit is promised to be checked about once a second, and the test had allowed 100 ms. |
 
-A sixth, who wrote neither, read the two that came with added shards. Nobody else has checked the mends.
+A sixth, who wrote neither, read the two that came with added shards. A third has read the mends, as the second table says.
 
 | Check | Verdict |
 |---|---|
@@ -116,7 +116,7 @@ Another reader, who wrote none of them, read those that came with one crumb for 
 
 That reader also changed two tests that new features had outdated. `StandardFieldsTest` lists StopPx and MaxFloor as read, and `DeskCommandsTest` expects a contract's `shard`.
 
-Another, who wrote none of them, read those that `d30918f5` changed to let a replacement vote early. To judge them, that reader took out the leader's check that its archive has no gap before it calls a key new. Nobody else has checked the mends.
+Another, who wrote none of them, read those that `d30918f5` changed to let a replacement vote early. To judge them, that reader took out the leader's check that its archive has no gap before it calls a key new. A third has read the mends, as the second table says.
 
 | Check | Verdict |
 |---|---|
@@ -128,13 +128,19 @@ Another, who wrote none of them, read those that `d30918f5` changed to let a rep
 | `ShardArchiveTest` checks the gap | Rightly replaced. `whenSynced` is gone, and the test still demands every order in the store. That only synced orders count for a majority has its own test there. |
 
 The limit on added shards [fell from eight to three](shards.md#a-restore-that-forgets), and the two cases of `AddedShardTest` that stand at the limit moved with it. Another has checked that: both still stood at the limit, so they were as strict. The limit is eight again, and so are they.
-`RandomHistory` now adds `DoubtHashes` to the revisions that open a shard, and draws as before. Nobody else has checked that.
+`RandomHistory` now adds `DoubtHashes` to the revisions that open a shard, and draws as before. Another has read that: as strict. It takes no new random number and drops no assertion, and no shard's books depend on the flag.
 
-Another, who wrote none of them, read those that `0c5d8f96` changed for [the limit on daily loss](loss-limit.md#under-the-campaigns-faults). Nobody else has checked the mends.
+Another, who wrote none of them, read those that `0c5d8f96` changed for [the limit on daily loss](loss-limit.md#under-the-campaigns-faults). A third has read the mends, as the second table says.
 
 | Check | Verdict |
 |---|---|
 | The price check left out an order that ended as `loss-limit` | Weaker, and tightened. A breach explains size that was left, but not a dear fill before it, and no test held the excuse. The size that was cut off now counts as filled at the better price, and the rest is judged as before. `PriceCheckTest` has two cases that pass, and one that is caught and was not before. |
 | That excuse rests on the router's word | Weaker, and mended. `LossCheck` backs it only in runs that have a limit, so in nine seeds of ten the reason was believed unchecked. There it is now `breach-invented`. |
-| `LossCheck`, which is new | It took nothing away. It skipped every trader whose count had once been lifted, and now still judges such a trader's later breach by its sum and role. Its author's three planted bugs show that each violation can fire, but this reader did not repeat them, and no committed test plants one. It believes a breach's own sum and the router's marks, and misses a breach whose loss has gone by the end. |
+| `LossCheck`, which is new | It took nothing away. It skipped every trader whose count had once been lifted, and now still judges such a trader's later breach by its sum and role. Its author's three planted bugs show that each violation can fire, but this reader did not repeat them, and no committed test planted one. It believes a breach's own sum and the router's marks, and misses a breach whose loss has gone by the end. |
 | `CampaignTest` plays the seeds that draw the limit on top of its 300 | As strict. No other draw was narrowed. |
+
+| Mend in `2d048102` | Second verdict, by reading |
+|---|---|
+| The price check judges an order that a breach stopped | Stricter. No other order's verdict changes, since both excuses apply only to the recorded ids. It is still generous: all of the size that was cut off is taken from the better offer first, so a dear fill is caught only if that offer was larger. Its three cases stand on both sides of that line. |
+| A `loss-limit` stop with no limit is `breach-invented` | Stricter. It goes by the scenario's limit, so a story that sets one later would fail loudly. No test plants it. |
+| `LossCheck` judges a breach that follows a lift | Stricter. It still looks for no missed or ignored breach of such a trader. `LossCheckTest` now makes each of the three violations fire, and passes the nearest innocent case. It tests the judging, and not how the positions are read. |
