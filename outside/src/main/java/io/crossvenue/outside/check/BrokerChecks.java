@@ -1,7 +1,9 @@
 package io.crossvenue.outside.check;
 
+import io.crossvenue.outside.record.Event.Call;
 import io.crossvenue.outside.record.OrderView;
 import java.math.BigDecimal;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -37,10 +39,7 @@ final class BrokerChecks {
     /** A router may not yet have heard of a bust, so one counts only in a close's favour. */
     static void closesStopAtFlat(History history, Tally tally) {
         Map<List<String>, List<OrderHistory>> byPosition = history.entered().stream()
-                .collect(Collectors.groupingBy(order -> List.of(
-                        order.intent.trader(),
-                        Objects.requireNonNullElse(order.terms.account(), ""),
-                        order.terms.contract())));
+                .collect(Collectors.groupingBy(BrokerChecks::positionOf));
         for (List<OrderHistory> orders : byPosition.values()) {
             List<VenueChild> all =
                     orders.stream().flatMap(order -> order.children.stream()).toList();
@@ -55,6 +54,38 @@ final class BrokerChecks {
                 }
             }
         }
+    }
+
+    /** False if the router had told of a position on a venue that the close may use, and of the end of every order that could close it. */
+    static boolean mayHaveHadNothingToClose(History history, Call refusal) {
+        OrderHistory close = history.order(refusal.subject()).orElse(null);
+        if (close == null || close.terms.reduceOnly() == null || !refusal.hasCode("nothing-to-close")) {
+            return false;
+        }
+        Map<String, Long> heldAtLeast = new HashMap<>();
+        for (OrderHistory other : history.ordersOf(close.intent.trader())) {
+            if (!positionOf(other).equals(positionOf(close)) || other.intent.t() > refusal.t() || !other.entered()) {
+                continue;
+            }
+            boolean closes = other.terms.venueSide().equals(close.terms.venueSide());
+            if (other.endHeardAt() < refusal.sent()) {
+                for (VenueChild child : other.children) {
+                    long filled = sizeBy(child.fills, VenueChild.NEVER);
+                    heldAtLeast.merge(
+                            child.venue, closes ? -filled : filled - sizeBy(child.busts, VenueChild.NEVER), Long::sum);
+                }
+            } else if (closes) {
+                return true;
+            }
+        }
+        List<String> venues = close.terms.venues();
+        return heldAtLeast.entrySet().stream()
+                .noneMatch(held -> held.getValue() > 0 && (venues == null || venues.contains(held.getKey())));
+    }
+
+    private static List<String> positionOf(OrderHistory order) {
+        return List.of(
+                order.intent.trader(), Objects.requireNonNullElse(order.terms.account(), ""), order.terms.contract());
     }
 
     private static long closable(VenueChild close, VenueChild other, long time) {

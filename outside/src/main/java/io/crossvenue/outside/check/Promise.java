@@ -54,7 +54,7 @@ public enum Promise {
     OTHER_TERMS_REFUSED,
     /** An order that got only 4xx or 503, or a FIX reject, never exists. */
     REFUSAL_SAVES_NOTHING,
-    /** A good request with a valid key gets no 400, 401, 403, 422 or 500. */
+    /** A good request with a valid key gets no 400, 401, 403, 422 or 500, unless it is a close with nothing to close. */
     NO_FALSE_REFUSAL,
     /** Nothing enters after its {@code enterBy}, and a 410 is final. */
     ENTER_BY,

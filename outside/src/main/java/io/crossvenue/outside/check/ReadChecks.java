@@ -7,6 +7,7 @@ import io.crossvenue.outside.record.Event.Push;
 import io.crossvenue.outside.record.Micros;
 import io.crossvenue.outside.record.OrderView;
 import io.crossvenue.outside.record.Terms;
+import java.math.BigDecimal;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -56,12 +57,19 @@ final class ReadChecks {
                         && micros(terms.enterBy()) == micros(view.enterBy())
                         && Objects.requireNonNullElse(terms.venues(), List.of())
                                 .equals(Objects.requireNonNullElse(view.venues(), List.of()))
-                        && Objects.equals(terms.postOnly(), true) == view.postOnly();
+                        && Objects.equals(terms.postOnly(), true) == view.postOnly()
+                        && Objects.equals(terms.reduceOnly(), true) == view.reduceOnly()
+                        && Objects.equals(terms.account(), view.account())
+                        && dollars(terms.amount()).compareTo(dollars(view.amount())) == 0;
                 boolean asSent = (terms.amount() != null || terms.size() == view.size())
                         && terms.limit().compareTo(view.limit()) == 0;
                 tally.expect(fixed && (asSent || !order.amendments.isEmpty()), "shown with other terms", terms, view);
             }
         }
+    }
+
+    private static BigDecimal dollars(@Nullable BigDecimal amount) {
+        return Objects.requireNonNullElse(amount, BigDecimal.ZERO);
     }
 
     private static long micros(@Nullable String time) {

@@ -63,9 +63,7 @@ final class SubmitChecks {
                 case 422 ->
                     call.action() == Action.SUBMIT_TOO_LARGE
                             || killed.contains(call.trader())
-                            || history.order(call.subject())
-                                    .filter(order -> order.terms.reduceOnly() != null)
-                                    .isPresent();
+                            || BrokerChecks.mayHaveHadNothingToClose(history, call);
                 case 500 -> false;
                 default -> true;
             };

@@ -54,7 +54,11 @@ public sealed interface Event {
 
         /** Whether a flood refused the order for good, which needs no {@code enterBy}. */
         public boolean dismissed() {
-            return status == 410 && detail != null && detail.contains("\"code\":\"dismissed\"");
+            return status == 410 && hasCode("dismissed");
+        }
+
+        public boolean hasCode(String code) {
+            return detail != null && detail.contains("\"code\":\"" + code + "\"");
         }
 
         public boolean savedNothing() {

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class PromiseTest {
@@ -80,6 +81,28 @@ class PromiseTest {
 
         records.replace(920, "\"clientOrderId\":\"c\"", "\"clientOrderId\":\"e\"");
         assertThat(Promise.ENTER_BY.judge(records.read(folder)).verdict()).isEqualTo("BROKEN");
+    }
+
+    /** By then Ann is short of four at alder. */
+    @ParameterizedTest
+    @CsvSource({
+        "sell, alder, nothing-to-close, held",
+        "buy, birch, nothing-to-close, held",
+        "buy, alder, nothing-to-close, BROKEN",
+        "sell, alder, kill-switch, BROKEN"
+    })
+    void aCloseIsRefusedOnlyForHavingNothingToClose(String side, String venue, String code, String verdict)
+            throws IOException {
+        Records records = new Records();
+        records.drop(121);
+        records.drop(180);
+        records.replace(
+                610,
+                "\"side\":\"buy\"",
+                "'reduceOnly':true,'side':'%s','venues':['%s']".formatted(side, venue).replace('\'', '"'));
+        records.replace(620, "503", ("422,'detail':'{\\'code\\':\\'" + code + "\\'}'").replace('\'', '"'));
+
+        assertThat(Promise.NO_FALSE_REFUSAL.judge(records.read(folder)).verdict()).isEqualTo(verdict);
     }
 
     @Test
