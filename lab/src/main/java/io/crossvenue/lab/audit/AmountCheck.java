@@ -20,7 +20,7 @@ final class AmountCheck {
         } else if (ending != null
                 && ending.status.equals("filled")
                 && !parent.settledByHand()
-                && parent.corrections().isEmpty()
+                && parent.corrections().stream().allMatch(correction -> correction.sizeChange < 0)
                 && (spent == 0 || submit.amount - spent >= submit.price)) {
             violations.add("final-status", figures + " and is filled, though the rest buys a contract at its limit");
         }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -25,6 +26,20 @@ class BrokerChecksTest {
                 .report(105, "D", "filled", size);
 
         assertThat(kinds(run)).isEqualTo(kind.isEmpty() ? List.of() : List.of(kind));
+    }
+
+    @Test
+    void aBustDoesNotExcuseMoneyThatWasLeftUnspent() {
+        RunRecords run = RunRecords.oneGoodOrder()
+                .submit(100, "D", 37, "'timeInForce':'ioc','amount':'20'")
+                .ack(101, "D", "D")
+                .child(102, "alder", "D-1", 10)
+                .fill(103, "alder", "D-1", 10, "0.50", "0.10")
+                .done(103, "alder", "D-1", "filled")
+                .report(105, "D", "filled", 10)
+                .venue(2_000, "alder", "bust", "D-1", "'execId':'e103','size':10");
+
+        assertThat(kinds(run)).contains("final-status");
     }
 
     @ParameterizedTest
