@@ -78,7 +78,7 @@ Both cost time and won no surplus, so both were reverted. These seeds' means are
 
 We also gathered refills of up to half of what an order lacks (`7b4cf625`). On 3 seeds of `desk-peak`, children went from 2.05 to 2.05, the p99 from 72 to 72 ms, and surplus by +0.78 ± 0.15%. It was reverted too.
 
-## Issue 41's targets
+## The targets
 Times are p99s to done in ms. Real figures are from before `450e2265`: medians of [three quiet runs](timings-after-the-redesigns-fixes.md), unless the row says otherwise.
 
 | Target | Now | Designs measured |

@@ -38,8 +38,8 @@ final class BrokerChecks {
 
     /** A router may not yet have heard of a bust, so one counts only in a close's favour. */
     static void closesStopAtFlat(History history, Tally tally) {
-        Map<List<String>, List<OrderHistory>> byPosition = history.entered().stream()
-                .collect(Collectors.groupingBy(BrokerChecks::positionOf));
+        Map<List<String>, List<OrderHistory>> byPosition =
+                history.entered().stream().collect(Collectors.groupingBy(BrokerChecks::positionOf));
         for (List<OrderHistory> orders : byPosition.values()) {
             List<VenueChild> all =
                     orders.stream().flatMap(order -> order.children.stream()).toList();

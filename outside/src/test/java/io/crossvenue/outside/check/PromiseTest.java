@@ -99,10 +99,13 @@ class PromiseTest {
         records.replace(
                 610,
                 "\"side\":\"buy\"",
-                "'reduceOnly':true,'side':'%s','venues':['%s']".formatted(side, venue).replace('\'', '"'));
+                "'reduceOnly':true,'side':'%s','venues':['%s']"
+                        .formatted(side, venue)
+                        .replace('\'', '"'));
         records.replace(620, "503", ("422,'detail':'{\\'code\\':\\'" + code + "\\'}'").replace('\'', '"'));
 
-        assertThat(Promise.NO_FALSE_REFUSAL.judge(records.read(folder)).verdict()).isEqualTo(verdict);
+        assertThat(Promise.NO_FALSE_REFUSAL.judge(records.read(folder)).verdict())
+                .isEqualTo(verdict);
     }
 
     @Test
