@@ -144,3 +144,23 @@ Another, who wrote none of them, read those that `0c5d8f96` changed for [the lim
 | The price check judges an order that a breach stopped | Stricter. No other order's verdict changes, since both excuses apply only to the recorded ids. It is still generous: all of the size that was cut off is taken from the better offer first, so a dear fill is caught only if that offer was larger. Its three cases stand on both sides of that line. |
 | A `loss-limit` stop with no limit is `breach-invented` | Stricter. It goes by the scenario's limit, so a story that sets one later would fail loudly. No test plants it. |
 | `LossCheck` judges a breach that follows a lift | Stricter. It still looks for no missed or ignored breach of such a trader. `LossCheckTest` now makes each of the three violations fire, and passes the nearest innocent case. It tests the judging, and not how the positions are read. |
+
+Another, who wrote none of them, read the other changes from `a0d4edc0` on, apart from the wire thread's. Nobody else has checked the mends.
+No existing scenario's settings changed, and nor did `OrderCostsTest`'s budgets.
+
+| Check | Verdict |
+|---|---|
+| The outside check accepts a 422 for a close | Too wide, and tightened. It took any 422, so a router that refused good closes passed. The code must now be `nothing-to-close`. The refusal is also false if the client had been told of a position on a venue that the close may use, and of the end of every order that could close it. `PromiseTest` has four cases. Refusals over FIX are not judged, as before. |
+| The outside check does not compare the size of an order in dollars | Needed, since that size is an estimate, but nothing took its place in `TERMS_SHOWN`. Every copy must now show the amount, account and `reduceOnly` that were sent. `OutsideCheckTest` passed with both mends, in one run. |
+| The audit judges an order in dollars by its amount | Rightly replaced, and tightened. Any correction excused a `filled` order that had left money unspent. A bust frees none, so now only a new price does. Seeds 1 to 30 pass with `orders.amountShare=1` and `faults.bust=0.2`. |
+| What "filled" means for such an order | Looser than the promise, and left so. Both checks allow a rest that is under one contract at the limit, where the manual says the least size on offer. Neither demands `filled` of an order that has spent everything, and the manual does not promise it of one that was stopped. |
+| `desk-crossed` and `NEVER_CROSSED` spare different customers | Rightly replaced. Both children must name an account, the two must differ, and both venues' own records must say that they tell accounts apart. A false account is caught against the client's record, and a trade of one customer with itself is a new violation. The price check got stricter, since another customer's child no longer excuses size behind it. |
+| The simulated venue lets accounts trade | No kinder. It does so only with `selfTradeScope: account`, which is not the default. |
+| A fifth of the campaign's seeds give some or all `ioc` buys in dollars | A little narrower, and left so. These seeds do not come on top of the 300, so about 13% of the `ioc` buys that had a size now have an amount, and those are never mirrored into NO or made closes. The new terms are judged in their place. |
+| `SecondLedger` compares a contract's customers only with the whole state | Later, and left so. The customer's own position and the desk's sums are still compared after each entry. A wrong list of customers escapes only if it mends itself, or the run ends, before the next whole comparison. Traders' orders are compared as before. |
+| `CustomersTest`: a broker's message rate | Rightly replaced. The rule changed from no limit to ten times the desk's, and the test demands that figure. |
+| `StandardFieldsTest` counts CashOrderQty as read | As strict. That list also covers replacements, where the field must still be refused, and a new test holds it. |
+| The console's tests reload until they are on their router | A little weaker, and left so. A console that always left a healthy router would still fail, but one that sometimes did so at its first probe would pass. No test's own assertions changed. |
+| `AddedShardTest`, `LossLimitTest`, `ReleasesTest` | Stricter. Two marks are gone, a pick must now also stop the contract, and a release must keep the version of its trigger. The restore forgets 1, 3 or 8 shards, where it forgot 1, 2 or 3. |
+| `Storm` and the campaign draw long tasks | Harsher. Half of `Storm`'s seeds and a third of the campaign's have them, and the rest are as before. |
+| `broker-night`, which is new | It has `big-night`'s rates, market and events. But four of its venues tell accounts apart, and half of its `ioc` buys are in dollars, so the two differ in more than their customers. |
