@@ -2,6 +2,7 @@ package io.crossvenue.core.gateway;
 
 import io.crossvenue.core.Time;
 import io.crossvenue.core.order.ChildState;
+import io.crossvenue.core.venue.VenueConnection;
 import io.crossvenue.core.venue.VenueReport;
 import java.util.EnumMap;
 import java.util.Map;
@@ -86,6 +87,9 @@ public final class VenueAlarms {
             rejectsInARow = 0;
             anyTaken = true;
             lateSinceNs = null;
+            return;
+        }
+        if (report.reason().equals(VenueConnection.NEVER_SENT)) {
             return;
         }
         rejects++;

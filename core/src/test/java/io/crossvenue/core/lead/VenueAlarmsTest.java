@@ -65,6 +65,14 @@ class VenueAlarmsTest {
     }
 
     @Test
+    void childrenThatThisEndDroppedAreNotHeldAgainstTheVenue() {
+        reject(10, "never sent");
+
+        assertThat(alerts()).isEmpty();
+        assertThat(health().childrenRejected()).isZero();
+    }
+
+    @Test
     void missedDeadlinesRaiseAnAlertOnlyIfTheyGoOn() {
         reject(10, "too-late");
         assertThat(alerts()).isEmpty();
