@@ -164,3 +164,15 @@ No existing scenario's settings changed, and nor did `OrderCostsTest`'s budgets.
 | `AddedShardTest`, `LossLimitTest`, `ReleasesTest` | Stricter. Two marks are gone, a pick must now also stop the contract, and a release must keep the version of its trigger. The restore forgets 1, 3 or 8 shards, where it forgot 1, 2 or 3. |
 | `Storm` and the campaign draw long tasks | Harsher. Half of `Storm`'s seeds and a third of the campaign's have them, and the rest are as before. |
 | `broker-night`, which is new | It has `big-night`'s rates, market and events. But four of its venues tell accounts apart, and half of its `ioc` buys are in dollars, so the two differ in more than their customers. |
+
+Another, who wrote none of them, read those that changed with the wire thread (`0a871cd7` to `d81ae417`, and `499b15db`). `4b2cd5fc`, `de55d2f1` and `d873622b` changed no existing test.
+
+| Check | Verdict |
+|---|---|
+| `FaultyAdapter` stays on the shard's thread when it is to throw at a fence | Rightly changed, since a session on the wire thread is never asked for a fence. `AdapterFaultsTest` still demands the throw and its alert. It covers a little less: its other steps now throw only on the wire thread, though the guard is the same class on both. |
+| `FloodTest` | The same. Only its format changed. |
+| `ContractRowsTest` also changes the copy that it drops (`ba0563b6`) | Stricter. |
+| `ShardArchiveTest`, `DirectLinkTest` | They only gained cases. |
+| Campaigns stall a wire thread in one seed of five | Harsher, but the stall was missing from `faults.jsonl`, which must hold every fault. See below. |
+
+**That reader gave the audit a new excuse, which nobody else has checked.** Seed 880209, on `b61ef572` with the [first fix](bugs/w1-a-stalled-shard-kept-its-sessions.md), failed `fill-after-expiry` by 38 ms on a venue that keeps no expiries. The leader's wire thread was stalled for 891 ms, and the child's cancel waited for it. The manual allows that fill while a shard is slow, and the audit already excused it for a paused or starved router. `FaultRecord` now records a stalled thread as it does those. The seed passes with the same fingerprint, and `FaultRecordTest` has a case.

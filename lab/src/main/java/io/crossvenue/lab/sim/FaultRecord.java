@@ -288,10 +288,10 @@ final class FaultRecord {
         return !cut.isEmpty() || cluster.routers.stream().anyMatch(FaultRecord::isPaused);
     }
 
-    /** A router that is short of CPU is paused many times over. */
+    /** A router that is short of CPU is paused many times over, and one with a stalled thread is paused in part. */
     private static boolean isPaused(SimRouter router) {
         Incarnation running = router.running();
-        return running != null && (running.host.paused() || running.host.starved());
+        return running != null && (running.host.paused() || running.host.starved() || running.host.stalled());
     }
 
     private static boolean isSound(SimRouter router) {

@@ -132,6 +132,19 @@ class FaultRecordTest {
         assertThat(folder.resolve("after")).content().contains("shut-out").doesNotContain("elsewhere");
     }
 
+    @Test
+    void aStalledThreadCountsAsAPauseOnlyWhileItLasts(@TempDir Path folder) throws IOException {
+        watchFor(5_000);
+        cluster.routers.get(0).running().host.stall("wire-0", Duration.ofMillis(500));
+        watchFor(600);
+        faults.writeTo(folder.resolve("before"));
+        watchFor(1_000);
+        faults.writeTo(folder.resolve("after"));
+
+        assertThat(folder.resolve("before")).content().contains("heldUp");
+        assertThat(folder.resolve("after")).hasSameTextualContentAs(folder.resolve("before"));
+    }
+
     private void watchFor(int millis) {
         for (int passed = 0; passed < millis; passed += 2) {
             world.runFor(Duration.ofMillis(2));
