@@ -98,3 +98,40 @@ Loss towards the venues alone, which took [5.4 s on real processes](quickest-lea
 ## Copying the archive
 We had taken the cap of 40 MB a second for the bottleneck. In a copy of a million orders between two stores in one process, a page of a mebibyte took about 21 ms of processor time, most of it in RocksDB's writes.
 That is 48 MB a second for one thread, so lifting the cap would gain a fifth at most, and it stays. A quicker copy would have to send RocksDB's files instead of rows, and was not built.
+
+## The four changes, timed
+**On quick cores they gained nothing that we could measure, and the rush may be slower.** By then each shard had a second thread for its sockets, which reads logons and other fronts' calls between the leader's turns. That probably left the short turns and the larger reads little to do.
+
+`d8c0065c` took turns with itself less the four changes, on 32 AMD EPYC cores, with seeds 700501 to 700503. The changes were not timed apart. All twelve audits were clean. The host withheld 27, 8 and 5 s from the turns without them, and 14, 2 and 6 s from the others.
+On 20 cores, `big-night` ran only its second rush, for 8 s. On the other 12, the peak had a kill that emptied the disk, a pause, a kill, and then a kill of all, 8 or 9 s apart. Resting orders lived for 8 s at most in both.
+For the restart of all, that cluster got all 32 cores, and the routers with the changes also got six compiler threads in place of two.
+
+| Ms unless marked | Without | With |
+|---|--:|--:|
+| The rush: p99 to done | 205; 207; 187 | 193; 287; 230 |
+| Median of orders due up to 0.2 s after the kill | 105; 114; 108 | 103; 140; 88 |
+| From 0.2 to 0.5 s | 70; 106; 100 | 80; 138; 120 |
+| From the term's start to the first logon | 25; 40; 33 | 19; 42; 16 |
+| Longest gap without a child | 85; 105; 82 | 83; 115; 84 |
+| Size filled, % | 98.0; 94.8; 97.9 | 98.4; 92.2; 96.3 |
+| Surplus, cents | 2.70; 2.58; 2.58 | 2.68; 2.59; 2.51 |
+| The peak: p99 of the 30 s with three takeovers | 138; 156; 146 | 140; 157; 147 |
+| The longest of their gaps without a child | 82; 110; 101 | 85; 89; 101 |
+| A replacement has the log, s after its start | 1.8; 1.8; 1.6 | 1.6; 1.6; 1.6 |
+| It has replayed that, and follows the leader | 3.4; 3.4; 3.1 | 3.2; 3.3; 3.1 |
+| The restart of all: first acknowledgement, s | 5.3; 5.2; 5.1 | 5.4; 5.8; 5.6 |
+| Normal, s | 13; 11; 10 | 10; 10; 10 |
+| Refused | 424; 305; 217 | 241; 213; 278 |
+
+- **The short turns (`0e229e30`) are the suspect.** Orders due 0.2 to 0.5 s after the kill were slower in all three pairs, and small slices get less done. They should be reverted unless a run of their own clears them.
+- **Six compilers** began about 0.4 s later, and were normal up to 3 s sooner. Only the disturbed pair shows that much, so the options stay.
+- **No election was needless.** Outside the faults, one heartbeat in all these runs came within 10 ms of its allowance. An allowance that is 10 ms shorter would meet the gap's target more often, but minutes on a quiet host say nothing of a busy one.
+
+## The targets
+| | Target | 0.6.0 | Now | For a miss, the designs that were measured |
+|---|--:|--:|--:|---|
+| `failover`, p99 in ms | 130 | 160 to 217, and once 1,658 | **Met:** 115 to 129, at `a0d4edc0` | Both ways of warming a successor [were built and compared](warm-successor.md#three-ways-to-be-warm). |
+| Longest gap without a child, ms | 80 | 98 to 185 | **Missed:** 82 to 88 at `a0d4edc0`, and 85 to 101 on twelve cores | Short turns with a cheaper copy gained nothing. Nor did [dialling early](standby.md#dialling-early). |
+| A sick leader is replaced, s | 5 | Never, in two cases | At most 4.1 in the simulator. **The one real run missed,** at 5.4. | Three slow seconds: at most 4.1. Two: at most 3.3, reverted. |
+| A replacement votes, s | 3 | 30, with 4 million orders | **Missed:** 3.1 to 3.3, with a small archive | Only one: voting before the archive is copied. Half of the time is the process's start, and half the replay. |
+| `outage`: normal after, s | 9 | 14 to 16 | **Missed:** 12 to 13 on 16 cores | On 32 cores, 10 to 13 with two compilers, and 10 with six. [Rehearsing during the replay](warm-successor.md#a-restart-of-all) showed no gain. |
