@@ -175,4 +175,11 @@ Another, who wrote none of them, read those that changed with the wire thread (`
 | `ShardArchiveTest`, `DirectLinkTest` | They only gained cases. |
 | Campaigns stall a wire thread in one seed of five | Harsher, but the stall was missing from `faults.jsonl`, which must hold every fault. See below. |
 
-**That reader gave the audit a new excuse, which nobody else has checked.** Seed 880209, on `b61ef572` with the [first fix](bugs/w1-a-stalled-shard-kept-its-sessions.md), failed `fill-after-expiry` by 38 ms on a venue that keeps no expiries. The leader's wire thread was stalled for 891 ms, and the child's cancel waited for it. The manual allows that fill while a shard is slow, and the audit already excused it for a paused or starved router. `FaultRecord` now records a stalled thread as it does those. The seed passes with the same fingerprint, and `FaultRecordTest` has a case.
+**That reader gave the audit a new excuse, which the next table judges.** Seed 880209, on `b61ef572` with the [first fix](bugs/w1-a-stalled-shard-kept-its-sessions.md), failed `fill-after-expiry` by 38 ms on a venue that keeps no expiries. The leader's wire thread was stalled for 891 ms, and the child's cancel waited for it. The manual allows that fill while a shard is slow, and the audit already excused it for a paused or starved router. `FaultRecord` now records a stalled thread as it does those. The seed passes with the same fingerprint, and `FaultRecordTest` has a case.
+
+| Check | Second verdict, by reading |
+|---|---|
+| A stalled thread is recorded as a pause (`5111be40`) | Needed, but wider than it need be, and left so. The seed needed only the stall itself, on that router's shard. The stall's start and end are each a fault, which excuses 3 s more on every shard, in the checks of price, held size, closes, late ends and late fills. That is up to 5 s of a seed's 7.5, in a fifth of the seeds, and they do not come on top of the 300. The checks of overfills, repeats, limits and fills that a venue could have prevented have no such excuse. A stall of under a second causes no handover, so it could be excused for its own length only, as `venueStalled` is. That was not built, because no campaign could be run to try it. |
+| `FaultRecordTest`'s new case | It shows that the record stops growing when the stall ends, and not that the excuse stops then. |
+| `FaultyAdapter` leaves the wire thread to throw at a fence | Rightly changed. Every step must still have thrown, once, with its alert. |
+| `AddedShardTest.aPickThatMovesAContractLeavesOnePositionInIt` | Rightly replaced, and stricter. The old test traded at once and accepted one row of any size, although the earlier seven were missing from it. The order must now be refused until the position has been moved, and the one row must hold all 14. |
