@@ -123,7 +123,7 @@ For the restart of all, that cluster got all 32 cores, and the routers with the 
 | Normal, s | 13; 11; 10 | 10; 10; 10 |
 | Refused | 424; 305; 217 | 241; 213; 278 |
 
-- **The short turns (`0e229e30`) are the suspect.** Orders due 0.2 to 0.5 s after the kill were slower in all three pairs, and small slices get less done. They should be reverted unless a run of their own clears them.
+- **The short turns (`0e229e30`) are the suspect.** Orders due 0.2 to 0.5 s after the kill were slower in all three pairs, and small slices get less done. No run of their own cleared them, so they were reverted. The revert was not timed.
 - **Six compilers** began about 0.4 s later, and were normal up to 3 s sooner. Only the disturbed pair shows that much, so the options stay.
 - **No election was needless.** Outside the faults, one heartbeat in all these runs came within 10 ms of its allowance. An allowance that is 10 ms shorter would meet the gap's target more often, but minutes on a quiet host say nothing of a busy one.
 

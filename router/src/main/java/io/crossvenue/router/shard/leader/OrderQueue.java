@@ -5,7 +5,6 @@ import io.crossvenue.router.QueueLimits;
 import io.crossvenue.router.RecentShares;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /**
@@ -26,12 +25,6 @@ public final class OrderQueue<T> {
 
     /** While reports are behind, outside a flood. A price's fall brings thousands, and must not stop the desk. */
     static final int SLICE_BEHIND = 8;
-
-    /** While a new leader's logons are on their way. An order that is planned before their answers are read is planned again. */
-    static final int SLICE_LOGGING_ON = 4;
-
-    /** A venue that takes longer than this to answer a logon must not slow the others' orders. */
-    static final long LOGONS_AWAITED_NS = 50 * Time.MILLIS;
 
     /** Outside a flood, reports that wait for less than this are no sign of too many orders. */
     static final long BEHIND_NS = 20 * Time.MILLIS;
@@ -82,7 +75,6 @@ public final class OrderQueue<T> {
     /** The orders for {@link #rushContract}, if there is one. A flood has none. */
     private final RoundRobin<Waiting<T>> rushing = new RoundRobin<>();
 
-    private BooleanSupplier loggingOn = () -> false;
     private String rushContract = "";
     private boolean rushGoesNext;
     private int sliceLeft = SLICE;
@@ -125,13 +117,6 @@ public final class OrderQueue<T> {
         floodUntilNs = time.nowNs();
         periodBeganNs = floodUntilNs;
         shares = new RecentShares(floodUntilNs);
-    }
-
-    /** Keeps a new leader's first turns short, so that it reads each logon's answer as it comes. See journal/a-shorter-takeover.md. */
-    public void awaitLogons(BooleanSupplier anyUnanswered) {
-        long untilNs = time.nowNs() + LOGONS_AWAITED_NS;
-        loggingOn = () -> time.nowNs() - untilNs < 0 && anyUnanswered.getAsBoolean();
-        sliceLeft = SLICE_LOGGING_ON;
     }
 
     public void offer(String trader, String contract, T order) {
@@ -303,9 +288,7 @@ public final class OrderQueue<T> {
         long turnNs = nowNs - lastEndedNs;
         long behindNs = reportsBehindNs.getAsLong();
         int most = behindNs >= VERY_LATE_NS ? 0 : behindNs >= LATE_NS ? SLICE : SLICE_MAX;
-        if (loggingOn.getAsBoolean()) {
-            sliceLeft = SLICE_LOGGING_ON;
-        } else if (flooded(nowNs)) {
+        if (flooded(nowNs)) {
             sliceLeft = slice(behindNs >= 0 ? 1 : SLICE, turnNs / FLOOD_PACE_NS, most);
         } else {
             sliceLeft = slice(behindNs >= BEHIND_NS ? SLICE_BEHIND : SLICE, turnNs / PACE_NS, most);

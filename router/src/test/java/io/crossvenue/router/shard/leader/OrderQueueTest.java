@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -36,21 +35,6 @@ class OrderQueueTest implements Time, OrderQueue.Outcomes<Integer> {
             assertThat(admitted).hasSize(order);
             turn(1);
         }
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void aNewLeadersSlicesAreSmallUntilItsLogonsAreAnsweredOrOverdue(boolean answered) {
-        AtomicBoolean loggingOn = new AtomicBoolean(true);
-        queue.awaitLogons(loggingOn::get);
-        offer(200);
-        turn(30);
-        assertThat(admitted).hasSize(2 * OrderQueue.SLICE_LOGGING_ON);
-
-        loggingOn.set(!answered);
-        turn(answered ? 1 : 20);
-
-        assertThat(admitted).hasSizeGreaterThanOrEqualTo(2 * OrderQueue.SLICE_LOGGING_ON + OrderQueue.SLICE);
     }
 
     @Test
