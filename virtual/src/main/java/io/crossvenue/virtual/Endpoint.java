@@ -1,5 +1,6 @@
 package io.crossvenue.virtual;
 
+import io.crossvenue.platform.Address;
 import io.crossvenue.platform.Connection;
 import io.crossvenue.platform.LinkQuality;
 import io.crossvenue.platform.Loop;
@@ -19,6 +20,7 @@ final class Endpoint implements Connection {
 
     private final World world;
     private final VirtualHost process;
+    private final Address server;
     private final CRC32C checksum = new CRC32C();
     private final Runnable onArrival = this::arrive;
     private final Runnable onReadable = this::read;
@@ -45,8 +47,9 @@ final class Endpoint implements Connection {
         }
     }
 
-    Endpoint(World world, VirtualLoop loop) {
+    Endpoint(World world, VirtualLoop loop, Address server) {
         this.world = world;
+        this.server = server;
         this.loop = loop;
         process = loop.process;
         process.endpoints.add(this);
@@ -162,10 +165,11 @@ final class Endpoint implements Connection {
     }
 
     private void dispatch(@Nullable ByteBuffer bytes) {
-        long pathNs = process.machine()
-                .qualityTo
-                .getOrDefault(peer.process.machine(), LinkQuality.PERFECT)
-                .drawNs(world.random, Math.max(0, world.nowNs() - lastDispatchNs));
+        LinkQuality path = process.machine().qualityTo.getOrDefault(peer.process.machine(), LinkQuality.PERFECT);
+        long pathNs = path.drawNs(world.random, Math.max(0, world.nowNs() - lastDispatchNs));
+        if (pathNs > path.delayNs()) {
+            world.losses.lost(server, process.machine(), pathNs);
+        }
         lastDispatchNs = world.nowNs();
         lastArrivalNs = Math.max(lastArrivalNs, world.nowNs() + world.virtualNetwork.latencyNs() + pathNs);
         Piece piece = new Piece(lastArrivalNs, bytes);

@@ -30,7 +30,6 @@ public final class VirtualHost implements Host {
     private boolean alive = true;
     private int pauses;
     private @Nullable Delay starvation;
-    private long stalledUntilNs;
     private long skewMicros;
     private @Nullable Trap trap;
     private @Nullable Runnable beforeClockReading;
@@ -88,11 +87,6 @@ public final class VirtualHost implements Host {
         return starvation != null;
     }
 
-    /** Whether any of its threads is in a {@link #stall}. */
-    public boolean stalled() {
-        return world.nowNs() < stalledUntilNs;
-    }
-
     public boolean paused() {
         return pauses > 0;
     }
@@ -114,7 +108,6 @@ public final class VirtualHost implements Host {
 
     /** Stops the threads of this name for a while. The process's others run on. */
     public void stall(String thread, Duration time) {
-        stalledUntilNs = Math.max(stalledUntilNs, world.horizonNs() + time.toNanos());
         virtualLoops.stream().filter(loop -> loop.name.equals(thread)).forEach(loop -> loop.stall(time.toNanos()));
     }
 

@@ -66,8 +66,8 @@ final class VirtualNetwork implements Network {
         } else if (port == null) {
             dialler.schedule(latencyNs(), () -> handler.closed("connection refused"));
         } else {
-            Endpoint client = new Endpoint(world, dialler);
-            Endpoint server = new Endpoint(world, port.virtualLoop);
+            Endpoint client = new Endpoint(world, dialler, address);
+            Endpoint server = new Endpoint(world, port.virtualLoop, address);
             client.join(server);
             dialler.schedule(latencyNs(), () -> client.open(handler));
             port.virtualLoop.schedule(2 * latencyNs(), () -> server.open(port.handlers.get()));

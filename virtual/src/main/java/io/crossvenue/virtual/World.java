@@ -1,5 +1,6 @@
 package io.crossvenue.virtual;
 
+import io.crossvenue.platform.Address;
 import io.crossvenue.platform.Host;
 import io.crossvenue.platform.Loop;
 import java.time.Duration;
@@ -31,6 +32,7 @@ public final class World {
     VirtualLoop running;
 
     TurnListener turns = new TurnListener() {};
+    LossListener losses = (server, receiver, heldNs) -> {};
 
     /** See {@link io.crossvenue.platform.Host#survivesBugs}. Only a test of containment sets it. */
     public boolean survivesBugs;
@@ -56,6 +58,12 @@ public final class World {
         default void ended(Machine machine) {}
     }
 
+    /** Hears of each write that a link loses. It holds up all that follows on its connection, until it has been sent again. */
+    public interface LossListener {
+        /** @param server the address that the connection was made to */
+        void lost(Address server, Machine receiver, long heldNs);
+    }
+
     public World(long seed) {
         random = new SplittableRandom(seed);
     }
@@ -76,6 +84,10 @@ public final class World {
 
     public void onTurns(TurnListener listener) {
         turns = listener;
+    }
+
+    public void onLoss(LossListener listener) {
+        losses = listener;
     }
 
     /** Time since the world began. A thread that has blocked during its task is that much ahead. */

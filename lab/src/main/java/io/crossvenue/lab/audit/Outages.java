@@ -1,11 +1,14 @@
 package io.crossvenue.lab.audit;
 
 import io.crossvenue.lab.audit.Parent.Child;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * Tells when a shard could work, without asking any router. The simulator records every fault, so there a shard could
@@ -25,11 +28,15 @@ final class Outages {
     private final Spans switches = new Spans();
     private final Spans mostWereSlow = new Spans();
     private final Map<String, Spans> withoutMajority = new HashMap<>();
+    private final Map<String, Spans> wireStalls = new HashMap<>();
     private final Map<String, Spans> slowClocks = new HashMap<>();
     private final Map<List<String>, Spans> routing = new HashMap<>();
     private final Map<List<String>, Set<Long>> secondsServed = new HashMap<>();
     private final Map<String, Spans> acknowledging = new HashMap<>();
     private final Map<String, Spans> heldUp = new HashMap<>();
+    /** By shard and venue: when each lost packet of the feed was sent, by when it arrived. */
+    private final Map<List<String>, NavigableMap<Long, Long>> feedsHeld = new HashMap<>();
+
     private final Map<String, Spans> stranded = new HashMap<>();
     private final Map<String, Long> storedAt = new HashMap<>();
     private final Set<String> breached = new HashSet<>();
@@ -53,6 +60,9 @@ final class Outages {
             case "noMajority" -> addSpan(withoutMajority, fields);
             case "slowClocks" -> addSpan(slowClocks, fields);
             case "heldUp" -> of(heldUp, fields.text("venue")).add(fields.whole("from", 0), t + jitterMicros);
+            case "wireStalled" ->
+                of(wireStalls, fields.textOrEmpty("shard")).add(fields.whole("from", 0), t + jitterMicros);
+            case "feedHeld" -> addLostPacket(fields, t);
             case "stranded" -> of(stranded, fields.text("trader")).add(fields.whole("from", 0), t);
             case "stored" -> storedAt.merge(fields.text("orderId"), t, Math::min);
             default -> {}
@@ -93,6 +103,7 @@ final class Outages {
         return complete
                 ? withRightClocks(submit, time)
                         .without(failovers)
+                        .without(of(wireStalls, submit.shard))
                         .without(of(withoutMajority, submit.shard))
                         .length()
                 : 0;
@@ -122,9 +133,17 @@ final class Outages {
         return mostWereSlow.meets(from, until) && of(slowClocks, submit.shard).meets(from, until);
     }
 
-    /** When a pause or a cut link could keep a child that had left from reaching the venue. */
+    /** When a pause, a cut link or a lost packet could keep a child that had left from reaching the venue. */
     Spans heldUp(String venue) {
         return of(heldUp, venue);
+    }
+
+    /** At the submit, the order's shard had what the venue's feed had sent before this time. A lost packet held up the rest. */
+    long feedArrivedUpTo(Line submit, String venue) {
+        Map.Entry<Long, Long> awaited = feedsHeld
+                .getOrDefault(List.of(submit.shard, venue), Collections.emptyNavigableMap())
+                .higherEntry(submit.t);
+        return awaited == null ? submit.t : Math.min(submit.t, awaited.getValue());
     }
 
     /** When the order was known to have ended, and its trader could reach no router that would say so. */
@@ -147,6 +166,15 @@ final class Outages {
 
     private Spans withRightClocks(Line submit, Spans time) {
         return time.without(of(slowClocks, submit.shard));
+    }
+
+    /** They come in the order of their sending. One that arrives no later than an earlier one holds up nothing more. */
+    private void addLostPacket(LineFields fields, long arrivedAt) {
+        NavigableMap<Long, Long> held = feedsHeld.computeIfAbsent(
+                List.of(fields.textOrEmpty("shard"), fields.text("venue")), first -> new TreeMap<>());
+        if (held.ceilingKey(arrivedAt) == null) {
+            held.put(arrivedAt, fields.whole("from", 0));
+        }
     }
 
     private static void addSpan(Map<String, Spans> byShard, LineFields fields) {

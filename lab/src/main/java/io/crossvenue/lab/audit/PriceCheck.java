@@ -62,7 +62,8 @@ final class PriceCheck {
         for (String venue : run.venueNames()) {
             Side side = new Side(venue, submit.contract, !submit.buy);
             VenueFacts facts = run.venue(venue);
-            long from = submit.t - facts.feedLagMicros() - SEEN_WITHIN_MICROS - run.outages.jitterMicros();
+            long seenUpTo = Math.min(submit.t - SEEN_WITHIN_MICROS, run.outages.feedArrivedUpTo(submit, venue));
+            long from = seenUpTo - facts.feedLagMicros() - run.outages.jitterMicros();
             Standing best = prices.standing(side, from, ending.t);
             if (best != null
                     && submit.mayUse(venue)

@@ -67,8 +67,9 @@
  *       new orders to that venue.
  *   <li>In the simulator, a shard with no majority, or with a slow clock and no majority of right ones, explains that
  *       time and 3 s more.
- *   <li>In the simulator, a router that was paused or cut off from the venue explains the late arrival, in that time,
- *       of a child that left before the expiry.
+ *   <li>In the simulator, a stall of a leader's wire thread explains its own length, for that shard.
+ *   <li>In the simulator, a router that was paused, stalled or cut off from the venue explains the late arrival, in that
+ *       time, of a child that left before the expiry. So does a lost packet on its way there.
  *   <li>In the simulator, a trader whose router was shut out while no other could be ready explains that time, but only
  *       from when the order was seen in an archive.
  * </ul>
@@ -100,6 +101,9 @@
  *   <li>What the order filled as cheaply after it had waited there for a colleague, a standing claim, a feed or a
  *       silent venue, or after a first round so late that one of its children could no longer enter there.
  * </ul>
+ *
+ * <p>If the feed to the shard's leader was waiting for a lost packet at the submit, the price must also have stood from
+ * the feed's lag before that packet was sent.
  *
  * <p>What the limit on daily loss cut off an order counts as filled at the better price.
  * An order with {@code workForMs: 0} is not judged, and nor is a time near a fault, a kill switch or the venue's

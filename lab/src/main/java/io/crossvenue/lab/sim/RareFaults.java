@@ -53,15 +53,17 @@ final class RareFaults {
 
     private final World world;
     private final SimCluster cluster;
+    private final FaultRecord faults;
     private final Setup setup;
     private final Consumer<String> story;
     private final RandomGenerator random;
     private long startNs;
     private long endNs;
 
-    RareFaults(World world, SimCluster cluster, Setup setup, Consumer<String> story) {
+    RareFaults(World world, SimCluster cluster, FaultRecord faults, Setup setup, Consumer<String> story) {
         this.world = world;
         this.cluster = cluster;
+        this.faults = faults;
         this.setup = setup;
         this.story = story;
         // Not the world's, whose later draws would all change.
@@ -249,6 +251,7 @@ final class RareFaults {
                 if (running != null) {
                     tell(Upheaval.WIRE_STALLED, leader.machine() + " for " + forNs / MILLIS + " ms");
                     running.host.stall("wire-" + shard, Duration.ofNanos(forNs));
+                    faults.wireStalls(shard, forNs);
                 }
             });
         }

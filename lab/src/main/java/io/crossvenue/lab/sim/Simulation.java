@@ -68,11 +68,11 @@ public final class Simulation {
                 new SimVenues(world, setup.scenario(), setup.policy().adapter()),
                 checker,
                 story::add);
-        rareFaults = new RareFaults(world, cluster, setup, story::add);
+        faults = new FaultRecord(world, cluster, setup.conditions());
+        rareFaults = new RareFaults(world, cluster, faults, setup, story::add);
         restore = new Restore(world, desk, cluster, checker);
         reopener = new Reopener(world, desk, cluster, story::add);
         money = new MoneyEvents(world, desk, cluster, setup.scenario());
-        faults = new FaultRecord(world, cluster, setup.conditions());
     }
 
     /** Leaves the records in the folder, in place of any earlier run's. {@code progress} hears each virtual second. */

@@ -65,6 +65,9 @@ class ExpiryCheckTest {
                                 .serving("birch", 2_000, 2_001)
                                 .serving("birch", 3_000, 3_001)
                                 .serving("birch", 4_000, 4_001)),
+                named(
+                        "after a short stall of the wire thread",
+                        rests(1_500).simulated().fault(1_400, "wireStalled", "'shard':0,'from':800000")),
                 named("with no cancel and no fault", rests(1_002).simulated()),
                 named("though a fault was long over", rests(3_200).simulated().fault(100, "fault", "'version':1")),
                 named(
@@ -110,6 +113,9 @@ class ExpiryCheckTest {
                                 cancelled(rests(1_800).simulated().terms("birch", "none", "none"), 22, 22), 950, 950)),
                 named("the venue had lowered its limit, and refused messages", refusedAtALimitOf(5)),
                 named("the venue was away", rests(6_000).simulated().away("birch", 800, 5_900)),
+                named(
+                        "its cancel waited for a stalled wire thread",
+                        rests(1_300).simulated().fault(1_400, "wireStalled", "'shard':0,'from':800000")),
                 named("a router had just failed", rests(2_000).simulated().fault(800, "fault", "'version':1")),
                 named(
                         "the shard had no majority",

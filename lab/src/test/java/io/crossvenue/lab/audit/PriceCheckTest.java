@@ -27,6 +27,13 @@ class PriceCheckTest {
                 named("a prompt first round left a child unsent", lateFirstRound(5_002, 2, "0.49")),
                 named("an unsent child's size did worse", lateFirstRound(5_050, 2, "0.52")),
                 named("it paid more", offer(pays("0.52"), "0.50", 4_000, 6_000)),
+                named("the offer had arrived before a packet was lost", feedHeld("birch", 0, 4_810, 5_010)),
+                named("the lost packet had been sent again", feedHeld("birch", 0, 4_790, 4_990)),
+                named("another venue's feed was held", feedHeld("alder", 0, 4_790, 5_005)),
+                named("another shard's feed was held", feedHeld("birch", 1, 4_790, 5_005)),
+                named("a short stall of its wire thread had just ended", wireStalled(0, 4_000, 4_990)),
+                named("a long stall of its wire thread had just ended", wireStalled(0, 3_000, 4_990)),
+                named("another shard's wire thread was stalled", wireStalled(1, 4_500, 5_100)),
                 named("it had paid more before a breach stopped it", breachesAfterPaying(60)),
                 named("birch had the cash for it", withFreeCash("51")),
                 named("birch had the cash for a part", withFreeCash("20")),
@@ -233,6 +240,12 @@ class PriceCheckTest {
                 named(
                         "a router had just failed",
                         offer(pays("0.52"), "0.50", 4_000, 6_000).fault(4_500, "fault", "'version':1")),
+                named("the offer waited behind a lost packet", feedHeld("birch", 0, 4_790, 5_005)),
+                named(
+                        "the offer waited behind the first of two lost packets",
+                        feedHeld("birch", 0, 4_790, 5_005)
+                                .fault(5_001, "feedHeld", "'venue':'birch','shard':0,'from':4999000")),
+                named("its wire thread was stalled", wireStalled(0, 4_500, 5_100)),
                 named("a breach stopped it with nothing bought", breaches(offer(unfilled(IOC), "0.50", 4_000, 6_000))),
                 named("a breach cut off the share that could have had the offer", breachesWithHalfOnOffer()),
                 named(
@@ -490,6 +503,17 @@ class PriceCheckTest {
     private static RunRecords offer(RunRecords records, String price, long fromMs, long untilMs) {
         String keys = "'contract':'C0','side':'sell','price':'%s','size':100,'fee':'0.01','worstFee':'0.01','from':%d";
         return records.line("venues/birch.jsonl", untilMs, "best", keys.formatted(price, fromMs * 1_000));
+    }
+
+    /** The offer stands from 4.8 s. */
+    private static RunRecords feedHeld(String venue, int shard, long fromMs, long untilMs) {
+        return offer(pays("0.52"), "0.50", 4_800, 6_000)
+                .fault(untilMs, "feedHeld", "'venue':'%s','shard':%d,'from':%d".formatted(venue, shard, fromMs * 1_000));
+    }
+
+    private static RunRecords wireStalled(int shard, long fromMs, long untilMs) {
+        return offer(pays("0.52"), "0.50", 4_000, 6_000)
+                .fault(untilMs, "wireStalled", "'shard':%d,'from':%d".formatted(shard, fromMs * 1_000));
     }
 
     private static RunRecords colleagueOffers(String price) {

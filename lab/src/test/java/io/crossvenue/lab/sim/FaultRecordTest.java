@@ -5,12 +5,16 @@ import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.lab.policy.Policy;
 import io.crossvenue.lab.scenario.Scenario;
+import io.crossvenue.platform.LinkQuality;
+import io.crossvenue.virtual.Machine;
 import io.crossvenue.virtual.Storage;
 import io.crossvenue.virtual.World;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -133,16 +137,46 @@ class FaultRecordTest {
     }
 
     @Test
-    void aStalledThreadCountsAsAPauseOnlyWhileItLasts(@TempDir Path folder) throws IOException {
+    void aStalledWireIsRecordedForItsOwnLengthAndIsNoFailover(@TempDir Path folder) throws IOException {
         watchFor(5_000);
-        cluster.routers.get(0).running().host.stall("wire-0", Duration.ofMillis(500));
-        watchFor(600);
-        faults.writeTo(folder.resolve("before"));
-        watchFor(1_000);
-        faults.writeTo(folder.resolve("after"));
+        List<String> before = recorded(folder);
+        long from = world.wallMicros();
+        cluster.leader(0).running().host.stall("wire-0", Duration.ofMillis(500));
+        faults.wireStalls(0, Duration.ofMillis(500).toNanos());
+        watchFor(1_600);
 
-        assertThat(folder.resolve("before")).content().contains("heldUp");
-        assertThat(folder.resolve("after")).hasSameTextualContentAs(folder.resolve("before"));
+        assertThat(recorded(folder).stream().skip(before.size()))
+                .anyMatch(line -> line.contains("wireStalled"))
+                .allMatch(line -> line.startsWith("{\"t\":" + (from + 500_000)) && line.endsWith(from + "}"));
+    }
+
+    @Test
+    void onlyPacketsThatALeaderLostAreRecorded(@TempDir Path folder) throws IOException {
+        watchFor(5_000);
+        SimRouter leader = cluster.leader(0);
+        List<Integer> led = IntStream.range(0, cluster.shards())
+                .filter(shard -> cluster.leader(shard) == leader)
+                .boxed()
+                .toList();
+        Machine venue = cluster.venues.machines().get(0);
+        leader.machine().setQualityTo(venue, LinkQuality.ofMillis(20, 0));
+        watchFor(1_000);
+        assertThat(recorded(folder)).noneMatch(line -> line.contains("feedHeld"));
+
+        leader.machine().setQualityTo(venue, LinkQuality.ofMillis(0, 1));
+        watchFor(500);
+        String name = scenario.venueNames().get(0);
+        assertThat(recorded(folder))
+                .filteredOn(line -> line.contains("feedHeld"))
+                .isNotEmpty()
+                .allMatch(line -> led.stream()
+                        .anyMatch(shard -> line.contains("\"venue\":\"%s\",\"shard\":\"%d\"".formatted(name, shard))));
+    }
+
+    private List<String> recorded(Path folder) throws IOException {
+        Path file = folder.resolve("faults.jsonl");
+        faults.writeTo(file);
+        return Files.readAllLines(file);
     }
 
     private void watchFor(int millis) {
