@@ -183,3 +183,12 @@ Another, who wrote none of them, read those that changed with the wire thread (`
 | `FaultRecordTest`'s new case | It shows that the record stops growing when the stall ends, and not that the excuse stops then. |
 | `FaultyAdapter` leaves the wire thread to throw at a fence | Rightly changed. Every step must still have thrown, once, with its alert. |
 | `AddedShardTest.aPickThatMovesAContractLeavesOnePositionInIt` | Rightly replaced, and stricter. The old test traded at once and accepted one row of any size, although the earlier seven were missing from it. The order must now be refused until the position has been moved, and the one row must hold all 14. |
+
+Another then narrowed that excuse and added two. Nobody else has checked them.
+
+| Check | Change |
+|---|---|
+| A stalled wire thread | Stricter. It is now a `wireStalled` line, which excuses its own length and one step's jitter, on its own shard. Children on their way are `heldUp` for that length, as before. No draw changed. Seeds 458, 820 and 880209 pass, and fail again when that line is taken out. |
+| Time for a handover after a long stall | None is given, since none was needed. Seeds 1 to 330 passed without it, and so did the 595 of seeds 331 to 3330 that draw a stall. After `5636339d`, the 206 of seeds 1 to 1000 that draw one passed too. The handover itself was not timed, so a rarer seed may show a need. |
+| `FaultRecordTest`'s case for a stall | Replaced, since the record changed. It demands the stall's exact span and no other line. `PriceCheckTest` and `ExpiryCheckTest` now show that the excuse ends with the stall, and the first that it spares other shards. |
+| Lost packets of a feed, and of children on their way | [Two new excuses](bugs/audit-ignores-lost-packets.md), each for the time that a packet was really awaited. No campaign draws a loss. |

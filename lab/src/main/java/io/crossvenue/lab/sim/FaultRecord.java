@@ -190,7 +190,8 @@ final class FaultRecord {
         long until = now + heldNs / 1_000;
         for (RouterSettings.VenueEndpoint endpoint : cluster.venues.endpoints()) {
             VenueAddress venue = endpoint.address();
-            if (server.equals(venue.orders()) && receiver == cluster.venues.process(venue.name()).machine()) {
+            if (server.equals(venue.orders())
+                    && receiver == cluster.venues.process(venue.name()).machine()) {
                 line("heldUp", until).put("venue", venue.name()).put("from", now);
             } else if (server.equals(venue.feed())) {
                 IntStream.range(0, cluster.shards())

@@ -508,7 +508,10 @@ class PriceCheckTest {
     /** The offer stands from 4.8 s. */
     private static RunRecords feedHeld(String venue, int shard, long fromMs, long untilMs) {
         return offer(pays("0.52"), "0.50", 4_800, 6_000)
-                .fault(untilMs, "feedHeld", "'venue':'%s','shard':%d,'from':%d".formatted(venue, shard, fromMs * 1_000));
+                .fault(
+                        untilMs,
+                        "feedHeld",
+                        "'venue':'%s','shard':%d,'from':%d".formatted(venue, shard, fromMs * 1_000));
     }
 
     private static RunRecords wireStalled(int shard, long fromMs, long untilMs) {
