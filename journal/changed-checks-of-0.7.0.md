@@ -184,7 +184,7 @@ Another, who wrote none of them, read those that changed with the wire thread (`
 | `FaultyAdapter` leaves the wire thread to throw at a fence | Rightly changed. Every step must still have thrown, once, with its alert. |
 | `AddedShardTest.aPickThatMovesAContractLeavesOnePositionInIt` | Rightly replaced, and stricter. The old test traded at once and accepted one row of any size, although the earlier seven were missing from it. The order must now be refused until the position has been moved, and the one row must hold all 14. |
 
-Another then narrowed that excuse and added two. Nobody else has checked them.
+Another then narrowed that excuse and added two. The last table judges them.
 
 | Check | Change |
 |---|---|
@@ -192,3 +192,17 @@ Another then narrowed that excuse and added two. Nobody else has checked them.
 | Time for a handover after a long stall | None is given, since none was needed. Seeds 1 to 330 passed without it, and so did the 595 of seeds 331 to 3330 that draw a stall. After `5636339d`, the 206 of seeds 1 to 1000 that draw one passed too. The handover itself was not timed, so a rarer seed may show a need. |
 | `FaultRecordTest`'s case for a stall | Replaced, since the record changed. It demands the stall's exact span and no other line. `PriceCheckTest` and `ExpiryCheckTest` now show that the excuse ends with the stall, and the first that it spares other shards. |
 | Lost packets of a feed, and of children on their way | [Two new excuses](bugs/audit-ignores-lost-packets.md), each for the time that a packet was really awaited. No campaign draws a loss. |
+
+Another, who wrote none of them, read those changes (`80e3c8f4`, `5d965d1a`, `4887078c`) and two tightenings (`89e5b2ff`, `355fbc2e`). That reader ran nothing and mended nothing.
+The new lines of `faults.jsonl` are written only when a wire thread is stalled or a packet is really lost, so no other run's verdict changes. Campaigns lose no packets.
+
+| Check | Second verdict, by reading |
+|---|---|
+| `wireStalled` | Rightly narrowed. A cancel cannot leave during the stall, and the excuse now ends with it and spares other shards. Each of those has a case that fails without it. A stall lasts at most 2 s, and is excused to its end even if another router has taken over by then. |
+| A stall's `heldUp` lines | Too wide, though no wider than before. They name every venue and no shard, so they also excuse another shard's late child. `stop-early` reads them too, and passes any stop that was waiting during the stall, on any shard. A stall holds up feeds only on a router with one shard. |
+| A lost packet on the way to a venue is `heldUp` | Needed, but too wide. The audit was wrong to blame a child that had left in time. But the line names no connection, so a loss also excuses other shards' children for up to about 200 ms. It also takes that venue's prices out of `stop-early`, although its feed was not held. No test fails if the simulator stops writing this line, or writes it for the wrong venue. |
+| `feedHeld` | Needed, and nearly as narrow as it can be. The router cannot know a price that waits behind a lost packet. Older prices, other venues and other shards are still judged, and the six cases hold both sides. The excuse is fixed at the submit, so it also covers a child that left long after the packet had arrived. `stop-early` does not read this line, and could blame the router for a held feed. |
+| `FaultRecordTest`'s two cases | Both can fail. The first records the stall itself, so only campaign seeds show that a drawn stall is recorded. The second never loses a follower's packet, though its name says that only a leader's count. |
+| The three false alarms that remain under packet loss | Rightly left without an excuse, and [recorded as open](bugs/audit-ignores-lost-packets.md). Why commits waited in two of them was not traced. |
+| The outside check of closes, amounts and accounts | Stricter. The old check accepted any 422 for a close. The refusal must now say `nothing-to-close`, and that must be possible by what the router had told. Two new cases and three spoiled records must be caught. Any open order on the closing side still excuses a refusal, whatever its size or venue, and so does a kill of that trader at any time in the run. |
+| A bust no longer excuses unspent dollars | Stricter, and the manual's rule. No other check gives an order in dollars that violation, so the new test fails without the change. Any corrected price still excuses the order, although the manual says that a price corrected down frees no money either. |
