@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Sweeps {
     /** In the units of {@link Sweep.Kind#work}. */
-    static final int SLICE = 250;
+    static final int SLICE = 1_000;
 
     private final PositionTable table;
     private final Settlements settlements;

@@ -34,7 +34,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CustomersTest {
-    private static final int CROWD = 12 * Sweeps.SLICE;
+    private static final int CROWD = 3 * Sweeps.SLICE;
 
     private final BrokerBooks books = new BrokerBooks();
 

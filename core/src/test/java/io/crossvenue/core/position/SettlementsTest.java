@@ -81,7 +81,6 @@ class SettlementsTest {
     void oldRowsGoAndACursorFromBeforeThemIsRefused() {
         IntStream.range(0, 700).forEach(n -> books.trade("B/" + n, "C", "alder", 1, 5_000));
         books.resolve("C", "", 10_000);
-        books.sweepAll();
         SettlementMark end = read(null).end();
         Command age = new PositionCommand.AgeSettlements(1_000_000);
 
