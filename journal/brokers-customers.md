@@ -65,8 +65,39 @@ The cluster was then built again, with one order for each account, and measured 
 | Paying 500,000 holds no order for 50 ms | 2 of 5,072 took longer, and the slowest 61 ms. For a changed result, 5 of 5,379 and 93 ms. | Missed |
 | Nor does a snapshot | In 80 s with all nine replicas' snapshots, 12 of 44,152 took longer, and the slowest 71 ms. In 75 s with none, the slowest took 20 ms. | Missed |
 
-The changed result's five were one stall, at about the start of the sweep, when no router was collecting garbage. Cold code in the first slices would explain it, and smaller first slices are the next thing to try.
-The snapshots' stall was not traced. No second design has been measured for either miss.
+The changed result's five were one stall, at about the start of the sweep, when no router was collecting garbage.
+
+### What holds orders up
+
+The cluster was built a third time, at c3c9a6ec on JDK 17, with a venue whose books refill. The other trader sent 400 orders a second to 30 contracts through all three routers, without waiting for answers.
+Nobody read the settlements, and no audit was run. The 12 cores were mostly idle when the run began, but simulations ran on the machine's other cores, and all shared one disk. A sampling profiler was on for all but the last row.
+
+| Span | Orders | p99, in ms | Slowest | Over 50 ms |
+|---|--:|--:|--:|--:|
+| No resolve or snapshot, 8 s before and 25 s after | 3,202 and 9,999 | 7.2 and 5.3 | 12 and 12 | 0 |
+| Paying 500,000 | 5,112 | 11 | 54 | 2 |
+| A changed result | 5,088 | 9.7 | 38 | 0 |
+| Another changed result | 5,149 | 37 | 88 | 36 |
+| 85 s with all nine replicas' snapshots | 34,192 | 9.9 | 199 | 82 |
+
+**Both aims are still missed.** There were three kinds of stall.
+
+- **The first result runs cold code.** The leader's thread spent about 30 ms on the desk's change and its first slice, and then each follower spent 15 to 25 ms on the same. The samples show classes being loaded, lambdas being linked and the slice itself, and no walk or copy of all holders.
+- **Mixed collections made the 88 ms.** One router cleared the garbage of the two million orders in eight pauses, which grew from 24 to 81 ms. G1 takes at least an eighth of the chosen old regions in each, whatever its goal. A sweep's allocation probably only brings them sooner.
+- **The 199 ms was one stall of all three shards,** about 2 s before a snapshot of 128 MB was saved. No router was at a safepoint, and outside that stall the slowest order took 30 ms. So the guess that it was the collector was wrong. The shared disk is the likely cause, but that was not shown.
+
+One other design was tried: slices of 250 in place of 1,000, with 2 ms between them in place of 10. It is the commit "Sweep customers in slices of 250, with 2 ms between them", which the next one reverts.
+
+| | Slices of 1,000 | Slices of 250 |
+|---|---|---|
+| The longest turn of a cold resolve, in three alternate runs of `CustomersBenchmark 20000 5000` | 44, 46 and 43 ms | 30, 31 and 30 ms |
+| The slowest order during each of three results, on real processes | 54, 38 and 88 ms | 29, 10 and 34 ms |
+
+The second row is no fair comparison. A mistake in the loading script left that cluster with a third of the accounts and holders, and the script kept repeating refused orders. It also ran without the profiler, and with `-XX:G1MixedGCCountTarget=32`. It had no mixed collection, so what that option gains is not known.
+Later in that run, with no sweep or snapshot but a busy machine, an order took 119 ms just as a separate program's sync of the same disk took 85.
+
+The smaller slice was not kept. It does nothing for the two longer stalls, and it makes four times as many log entries, each of which waits for its commit. How much longer a sweep then takes was not measured.
+No second design has been measured for snapshots. The next measurement should give each router a disk of its own.
 
 ## What it costs elsewhere
 
