@@ -60,7 +60,7 @@ public final class World {
 
     /** Hears of each write that a link loses. It holds up all that follows on its connection, until it has been sent again. */
     public interface LossListener {
-        /** @param server the address that the connection was made to */
+        /** The server is the address that the connection was made to. */
         void lost(Address server, Machine receiver, long heldNs);
     }
 
