@@ -166,6 +166,7 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [A full leader](a-full-leader.md)
 - [Timings after one crumb](timings-after-one-crumb.md)
 - [A wire thread for each shard](wire-thread.md)
+- [Timings with wire threads](timings-with-wire-threads.md)
 - [Floods that fed themselves](floods.md)
 - [Inputs at ten times their limits](inputs-at-ten-times-their-limits.md)
 - [Levelling off past the limit](levelling-off.md)
