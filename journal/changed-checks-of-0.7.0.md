@@ -206,3 +206,6 @@ The new lines of `faults.jsonl` are written only when a wire thread is stalled o
 | The three false alarms that remain under packet loss | Rightly left without an excuse, and [recorded as open](bugs/audit-ignores-lost-packets.md). Why commits waited in two of them was not traced. |
 | The outside check of closes, amounts and accounts | Stricter. The old check accepted any 422 for a close. The refusal must now say `nothing-to-close`, and that must be possible by what the router had told. Two new cases and three spoiled records must be caught. Any open order on the closing side still excuses a refusal, whatever its size or venue, and so does a kill of that trader at any time in the run. |
 | A bust no longer excuses unspent dollars | Stricter, and the manual's rule. No other check gives an order in dollars that violation, so the new test fails without the change. Any corrected price still excuses the order, although the manual says that a price corrected down frees no money either. |
+
+`CampaignTest` failed at `dccb1eb5` although every promise held, because none of its seeds reached `QUEUED_TOO_LONG`. That branch was in 15 seeds of 2,000 in an earlier release, and we did not trace why these miss it.
+It now stands among the rarer branches, and `FloodTest.anOrderThatQueuesTooLongIsNotSavedAndItsRepeatEntersOnce` takes it on purpose. The seeds, their draws and the audit are unchanged.

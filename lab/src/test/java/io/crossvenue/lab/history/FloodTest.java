@@ -20,6 +20,7 @@ import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
+import io.crossvenue.router.RouterEvent;
 import io.crossvenue.router.front.Front;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -197,6 +198,35 @@ class FloodTest {
                         .count())
                 .isZero();
         assertThat(waiting).isGreaterThan(2_000);
+    }
+
+    @Test
+    void anOrderThatQueuesTooLongIsNotSavedAndItsRepeatEntersOnce() {
+        routers.ask(front -> front.change("ops", new DeskChange.SetLimits("", Limits.UNSET)));
+        Routers.Node leader = routers.leader();
+        leader.host.starve(Routers.exactly(16));
+
+        Map<String, CompletableFuture<Front.Accepted>> answers = new TreeMap<>();
+        for (int order = 0; order < 9_500; order++) {
+            String id = "queued" + order;
+            answers.put(id, leader.send(front -> front.submit(key(id), buy(1))));
+        }
+        routers.await(() -> answers.values().stream().allMatch(CompletableFuture::isDone));
+        leader.host.starve(null);
+        routers.runFor(10_000);
+
+        assertThat(routers.count(RouterEvent.QUEUED_TOO_LONG)).isPositive();
+        answers.forEach((id, answer) -> {
+            boolean refused = answer.isCompletedExceptionally();
+            if (refused) {
+                assertThat(routers.refusal(answer)).isEqualTo(Refusal.Kind.UNAVAILABLE);
+            } else {
+                assertThat(answer.join().changed()).as(id).isTrue();
+            }
+            assertThat(routers.ask(front -> front.submit(key(id), buy(1))).changed())
+                    .as(id)
+                    .isEqualTo(refused);
+        });
     }
 
     /** One front is sent 700 orders a second for 4 s, while each commit takes over 300 ms. */

@@ -39,6 +39,8 @@ class CampaignTest {
      *   <li>{@code PLACEMENT_UNPROVEN}: It needs a restore while most other routers are silent. See
      *       {@code MoveTest.routersRestoredFromBeforeAMoveWaitForWordFromTheOthers}.
      *   <li>{@code REPEATS_DISMISSED}: A seed's burst seldom outlasts its repeats. See {@code FloodTest}.
+     *   <li>{@code QUEUED_TOO_LONG}: Few seeds leave a leader 3 s behind its queue. See
+     *       {@code FloodTest.anOrderThatQueuesTooLong…}.
      *   <li>{@code FORGOTTEN_SHARD_FOUND}: Few seeds take their backups before they add a shard. See {@code AddedShardTest}.
      *   <li>{@code ADAPTER_THREW}: The built-in adapter throws nothing. See {@code AdapterFaultsTest}.
      * </ul>
@@ -57,6 +59,7 @@ class CampaignTest {
             "RouterEvent.ADAPTER_THREW",
             "RouterEvent.FOREIGN_CHILD_LISTED",
             "RouterEvent.FORGOTTEN_SHARD_FOUND",
+            "RouterEvent.QUEUED_TOO_LONG",
             "RouterEvent.REPEATS_DISMISSED",
             "RouterEvent.VENUE_SESSION_UNSTEADY",
             "RoutingEvent.SUCCESSORS_CHILD_HEARD_OF",
