@@ -5,6 +5,8 @@ No run was repeated or left out, and all 17 audits were clean.
 
 **The median p99 missed its target in both `big-night` and `desk-peak`.** The host withheld much CPU from two of the three pairs of `big-night`. In the quiet pair its p99 fell from 3,063 ms to 94. In the most disturbed pair, the new code refused 8,868 orders.
 
+[A second set](#a-second-set-of-big-night) of three pairs came later, and looks into the price. The sections before it describe the first set alone.
+
 ## Every run
 
 Each turn ran `big-night` for 42 timed seconds and `desk-peak` for 30, which leaves out its burst. The new code's turns went on with `broker-night` for 42. Its first also had `big-night-doubled`, and its second `big-night` with `--set 'cluster.ownShards=[C0]'`, each for 42.
@@ -89,3 +91,53 @@ The time ran out before two planned runs: an audited `order-path` at 6,000 order
 
 A larger `stopReach` does not make all stops wait. The load clamps a stop to between 0.01 and 0.99, and fair prices wander between 0.03 and 0.97, so a stop can still be reached however far it was asked to be.
 We replayed the fair prices of the three seeds. With 740101 and 740102, one of the two busiest contracts came within a cent of its bound before the run's end. With 740103 only less busy ones did, so that seed suits such a run of 30 timed seconds.
+
+## A second set of big-night
+
+Three quiet pairs had each shown less surplus than 0.6.0, while simulations showed no loss. We guessed that 0.6.0 gains by being seconds late in the first rush, and ran three more pairs to see where the difference lies.
+They timed `7eac41dc`, which no longer has a new leader's short turns, on the same kind of machine. Each turn ran only `big-night`, for 42 timed seconds. No run was repeated or left out, and all six audits were clean.
+
+| Seed | Code | To done: p50 / p99 / p99.9 | Refused | Filled, % | Surplus, cents | Children | Withheld, s |
+|---|---|--:|--:|--:|--:|--:|--:|
+| 760101 | 0.6.0 | 38.3 / 49,576 / 50,278 | 10,909 | 88.8 | 2.514 | 1.47 | **457** |
+| | Now | 31.5 / 1,130 / 2,064 | 0 | 95.3 | 2.642 | 1.34 | **521** |
+| 760102 | 0.6.0 | 59.8 / 50,350 / 51,297 | 10,321 | 86.6 | 2.497 | 1.45 | **667** |
+| | Now | 21.1 / 86.6 / 181 | 0 | 95.4 | 2.641 | 1.35 | **112** |
+| 760103 | 0.6.0 | 27.9 / 2,837 / 5,974 | 9 | 93.3 | 2.552 | 1.46 | 1 |
+| | Now | 21.4 / 92.5 / 231 | 0 | 92.8 | 2.496 | 1.33 | 2 |
+
+This set's median p99 of 92 ms meets the target of 120. **Over both sets, three of the six runs missed it, and the median of about 364 misses it too.** The three that met it had at most 112 s withheld, and the others at least 323.
+
+### Where the surplus differs
+
+Each cell has the filled share in % and the surplus in cents, for the `ioc` orders due in that part. They come from the final reports in `client.jsonl`, and their totals match the audit's. A refused order counts as unfilled.
+
+| Seed | Code | Calm, 0 to 10 s | First rush, 10 to 15 s | The rest | The rush on C0 | The rush on other contracts | p50 to done in the rush on C0, ms |
+|---|---|--:|--:|--:|--:|--:|--:|
+| 760101 | 0.6.0 | 97.8; 2.814 | 59.8; 1.671 | 96.5; 2.727 | 31.1; 0.819 | 90.1; 2.566 | Most had no final report |
+| | Now | 97.9; 2.873 | 87.0; 2.305 | 97.5; 2.687 | 76.1; 1.843 | 98.5; 2.792 | 693 |
+| 760102 | 0.6.0 | 95.7; 2.851 | 54.4; 1.527 | 95.2; 2.727 | 24.1; 0.512 | 88.9; 2.680 | Most had no final report |
+| | Now | 99.0; 2.924 | 88.7; 2.187 | 96.7; 2.708 | 79.4; 1.460 | 99.2; 3.013 | 36 |
+| 760103 | 0.6.0 | 96.5; 2.751 | 89.1; 2.460 | 93.7; 2.519 | 79.5; 2.025 | 99.4; 2.927 | 1,151 |
+| | Now | 95.9; 2.711 | 78.0; 1.980 | 96.7; 2.598 | 58.7; 1.135 | 98.8; 2.887 | 41 |
+
+- **The one quiet pair lost 2.2% of its surplus, so four quiet pairs of four have now lost some.** The other two pairs gained 5 and 6%, but only in runs in which 0.6.0 refused over 10,000 orders.
+- **That pair's loss is in the first rush, on C0.** There the new code filled 21 points less, with 44% less surplus. That costs the whole run 0.092 cents, which is more than its net loss of 0.056. The calm lost 1.5%, and the rest gained 3.1%.
+- **This fits the guess, but does not prove it.** 0.6.0 took 1.2 s at the median for those orders and 5.9 s at the p99, so the books had longer to refill. It is one pair, and no run delayed the new code on purpose.
+
+### Simulated pairs
+
+These ran the whole of `hot-shard`, unmodified, on 0.6.0 and on `4887078c`. CPU is free there, so neither version falls seconds behind. All 16 audits were clean. Each cell has 0.6.0 first.
+
+| Seed | Filled, % | Surplus, cents | p99, ms |
+|---|--:|--:|--:|
+| 750101 | 84.1; 84.7 | 1.989; 1.989 | 92; 76 |
+| 750102 | 86.0; 81.5 | 2.065; 2.048 | 101; 82 |
+| 750103 | 87.3; 85.4 | 2.212; 2.230 | 104; 74 |
+| 750104 | 80.8; 83.9 | 1.985; 1.996 | 128; 75 |
+| 750105 | 84.7; 84.7 | 2.104; 2.066 | 102; 74 |
+| 750106 | 84.8; 87.4 | 2.183; 2.152 | 240; 76 |
+| 750107 | 84.2; 87.1 | 2.185; 2.229 | 106; 71 |
+| 750108 | 80.7; 84.9 | 1.930; 1.977 | 302; 75 |
+
+The mean change is +0.9 ± 1.0 points in fills and +0.2 ± 0.5% in surplus, where each ± is a standard error.
