@@ -209,3 +209,15 @@ The new lines of `faults.jsonl` are written only when a wire thread is stalled o
 
 `CampaignTest` failed at `dccb1eb5` although every promise held, because none of its seeds reached `QUEUED_TOO_LONG`. That branch was in 15 seeds of 2,000 in an earlier release, and we did not trace why these miss it.
 It now stands among the rarer branches, and `FloodTest.anOrderThatQueuesTooLongIsNotSavedAndItsRepeatEntersOnce` takes it on purpose. The seeds, their draws and the audit are unchanged.
+
+A second reader judged that change (`3417ca93`), and planted bugs in `LeaderService.Queued.timeOut`. None was committed.
+
+| Question | Second verdict |
+|---|---|
+| Is the replacement as strict? | Not quite, but it is acceptable. It times out 3,484 of 9,500 orders, and checks every answer and every repeat. What is lost is the certainty that a campaign takes this branch among other faults, under the whole audit. The new test has one trader, no failover and no audit. |
+| A planted bug answers nothing | The test fails, since it gets `OUTCOME_UNKNOWN`. |
+| A planted bug refuses the order and then serves it, at once or 2 s later | **The test passes.** In the run that we traced, the leader's check of a request's age refused each such order again, so none was saved. The test therefore shows that one of the two guards holds, and not that this one does. |
+| Did the branch become rarer? | It seems so. One of 700 fresh seeds reached it, 21 times, where the old rate gives about five seeds. All 700 passed. `OVERLOADED` was in 10 of them, against 36 of 2,000 before. The cause is still not traced. |
+| Could that hide an order that waits without bound? | We found no way, by reading. `OrderQueue.drain` is unchanged: it checks each order's age before letting it in, and a timer is always set while any waits. The front also gives up by itself. `c481531b` lets more orders queue, which should not make the branch rarer. Since `0a871cd7` a call can first wait on the wire thread, where the queue's clock does not run. That may be the cause, but it is a guess. |
+
+The comment in `CampaignTest` says 3 s, but seeds that draw a burst let an order wait only 1 s.
