@@ -155,18 +155,21 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [The collector, and allocation](collector-and-allocation.md)
 - [Compiling, and the class archive](compiling.md)
 - [A cold start on few cores](cold-on-few-cores.md)
+- [Less compiling and rehearsing](less-compiling-and-rehearsing.md)
 - [What the fixes since 0.3.0 cost](cost-of-correctness.md)
 - [Laying data out for the collector](data-layout.md)
 - [Dismissing repeats](dismissing-repeats.md)
 - [Figures of 0.3.0](figures-of-0.3.0.md)
 - [Figures of 0.5.0](figures-of-0.5.0.md)
 - [Figures of 0.6.0](figures-of-0.6.0.md)
+- [Figures of 0.7.0](figures-of-0.7.0.md)
 - [Where the time goes](where-the-time-goes.md)
 - [Timings after less work](timings-after-less-work.md)
 - [A full leader](a-full-leader.md)
 - [Timings after one crumb](timings-after-one-crumb.md)
 - [A wire thread for each shard](wire-thread.md)
 - [Timings with wire threads](timings-with-wire-threads.md)
+- [A late order can save more](a-late-order-saves-more.md)
 - [Floods that fed themselves](floods.md)
 - [Inputs at ten times their limits](inputs-at-ten-times-their-limits.md)
 - [Levelling off past the limit](levelling-off.md)
@@ -189,6 +192,7 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [Cold routers](warm-up.md)
 - [A successor that is warm, and has little else to do](warm-successor.md)
 - [A shorter takeover](a-shorter-takeover.md)
+- [A leader that is stalled, or starved by its machine](stalled-or-starved-leader.md)
 
 ## Tests, checks and the lab
 
@@ -197,7 +201,12 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [Counts guard the speed](counted-costs.md)
 - [What we assume of libraries and of FIX](assumptions.md)
 - [Stalls between two readings of a clock](clock-stalls.md)
+- [Upgrades, old clients and staged cases before 0.7.0](checks-of-0.7.0.md)
+- [The promises of 0.7.0](promises-of-0.7.0.md)
 - [Checks that changed with release 0.7.0](changed-checks-of-0.7.0.md)
+- [The size of 0.7.0](size-of-0.7.0.md)
+- [The fresh seeds of 0.7.0](seeds-of-0.7.0.md)
+- [Attempts to break the fixes of 0.7.0](attempts-on-0.7.0s-fixes.md)
 - [Checks that changed with release 0.6.0](changed-checks-of-0.6.0.md)
 - [What became of 0.5.0's weaker promises](promises-in-0.6.0.md)
 - [The first fixes of 0.6.0: checks, cost and leads](first-fixes-of-0.6.0.md)

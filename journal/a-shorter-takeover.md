@@ -123,15 +123,50 @@ For the restart of all, that cluster got all 32 cores, and the routers with the 
 | Normal, s | 13; 11; 10 | 10; 10; 10 |
 | Refused | 424; 305; 217 | 241; 213; 278 |
 
-- **The short turns (`0e229e30`) are the suspect.** Orders due 0.2 to 0.5 s after the kill were slower in all three pairs, and small slices get less done. No run of their own cleared them, so they were reverted. The revert was not timed.
+- **The short turns (`0e229e30`) are the suspect.** Orders due 0.2 to 0.5 s after the kill were slower in all three pairs, and small slices get less done. No run of their own cleared them, so they were reverted. [A later run](#a-shorter-replay-and-two-suspects) timed them apart.
 - **Six compilers** began about 0.4 s later, and were normal up to 3 s sooner. Only the disturbed pair shows that much, so the options stay.
 - **No election was needless.** Outside the faults, one heartbeat in all these runs came within 10 ms of its allowance. An allowance that is 10 ms shorter would meet the gap's target more often, but minutes on a quiet host say nothing of a busy one.
+
+## A shorter replay, and two suspects
+These ran at `a393e01f`, six turns on 32 AMD EPYC cores. All twelve audits were clean. **The host withheld 334, 216, 410, 163, 114 and 139 s from the turns, so only large differences mean anything.**
+
+On 20 cores, the rush ran as above with seeds 700610 to 700612, in turn without and with the short turns alone.
+
+| Ms unless marked | Without | With `0e229e30` |
+|---|--:|--:|
+| p99 to done | 380; 2,633; 275 | 1,170; 725; 479 |
+| The hot shard's median just before the kill | 129; 684; 56 | 611; 38; 43 |
+| Of its orders due 0.2 to 0.5 s after | 277; 1,509; 144 | 514; 303; 286 |
+| From 0.5 to 1 s | 266; 2,081; 83 | 743; 483; 398 |
+| Refused | 817; 375; 0 | 0; 0; 0 |
+
+Only the last pair is comparable. It agrees with the suspicion, and one pair is no proof. The short turns stay reverted.
+
+On the other 12 cores, the peak ran with seeds 700620 and 700621. Its leader got a slow disk for 6 s, and then the leader's links took 35 ms for 6 s. Three followers were then replaced with empty disks, and all routers were killed, and started again on all 32 cores.
+Each design had two turns: the first and fourth, the second and fifth, or the third and sixth.
+
+| Seconds unless marked | Unchanged | Snapshots four times as often | `MaxTenuringThreshold=1` |
+|---|--:|--:|--:|
+| A replacement follows the leader, after its start | 3.6, 3.1, 2.8; 3.7, 2.5, 3.3 | **3.3, 2.5, 2.5; 2.8, 2.5, 2.4** | 4.5, 4.6, 3.1; 3.6, 2.5, 2.8 |
+| The restart of all: first acknowledgement | 4.8; 5.1 | 5.6; 5.3 | 5.1; 5.8 |
+| Normal | 9; 11 | 14; 11 | 10; 12 |
+| Refused in the whole run, orders | 150; 177 | 349; 200 | 165; 345 |
+| Routers' µs an order | 8,582; 8,966 | 9,414; 9,083 | 8,588; 8,916 |
+| The slow disk moves the lead after | Not in 6; 3.9 | 4.2; 4.2 | Not in 6; 4.2 |
+| The slow links do | Not in 6; 4.3 | 3.8; 4.4 | Not in 6; 3.7 |
+
+- **More snapshots met the replacement's target five times in six,** against twice. The log between two was half of the state's size, where it is twice that. It is `a92fe21b`, and was reverted: it did nothing for the restart of all, and we did not time its cost on a large desk, where [a snapshot already delays orders](brokers-customers.md).
+- **A threshold of 1 showed no gain** for the restart of all, so 0 stays.
+- **In the two most disturbed turns, neither fault moved the lead.** We suspect that the leader counted as overloaded, which leaves its links and disk unjudged. We did not trace it.
+- **When all routers of three shards were stopped together,** two of them passed leads back and forth for up to half a second, in as many as about 100 terms. Each asks the other to take over until it leads nothing. The traffic had ended by then, and this is not fixed.
 
 ## The targets
 | | Target | 0.6.0 | Now | For a miss, the designs that were measured |
 |---|--:|--:|--:|---|
 | `failover`, p99 in ms | 130 | 160 to 217, and once 1,658 | **Met:** 115 to 129, at `a0d4edc0` | Both ways of warming a successor [were built and compared](warm-successor.md#three-ways-to-be-warm). |
-| Longest gap without a child, ms | 80 | 98 to 185 | **Missed:** 82 to 88 at `a0d4edc0`, and 85 to 101 on twelve cores | Short turns with a cheaper copy gained nothing. Nor did [dialling early](standby.md#dialling-early). |
-| A sick leader is replaced, s | 5 | Never, in two cases | At most 4.1 in the simulator. **The one real run missed,** at 5.4. | Three slow seconds: at most 4.1. Two: at most 3.3, reverted. |
-| A replacement votes, s | 3 | 30, with 4 million orders | **Missed:** 3.1 to 3.3, with a small archive | Only one: voting before the archive is copied. Half of the time is the process's start, and half the replay. |
-| `outage`: normal after, s | 9 | 14 to 16 | **Missed:** 12 to 13 on 16 cores | On 32 cores, 10 to 13 with two compilers, and 10 with six. [Rehearsing during the replay](warm-successor.md#a-restart-of-all) showed no gain. |
+| Longest gap without a child, ms | 80 | 98 to 185 | **Missed:** 82 to 88 at `a0d4edc0`, and 85 to 101 on twelve cores | Short turns with a cheaper copy: 85 to 101, against 82 to 110 without. [Dialling early](standby.md#dialling-early) gained nothing either. |
+| A sick leader is replaced, s | 5 | Never, in two cases | **Met in 8 of 12 real faults** of disk or links, at 3.7 to 4.4. The other four, on a disturbed host, outlasted 6. [Half of the CPU](stalled-or-starved-leader.md) took 3.4, and loss towards the venues once took 5.4. | In the simulator only. Three slow seconds: at most 4.1. Two: at most 3.3, reverted. |
+| A replacement votes, s | 3 | 30, with 4 million orders | **Missed:** 3.1 to 3.3, and 2.5 to 3.7 on a disturbed host. The archive was small. | Voting before the archive is copied: a median of 3.2. That with more snapshots: 2.5, reverted. |
+| `outage`: normal after, s | 9 | 14 to 16 | **Missed:** 12 to 13 on 16 cores, and 9 to 13 on 32 | On 32 cores, 10 with six compilers, 10 and 12 with a tenuring threshold of 1, and 11 and 14 with more snapshots. [Rehearsing during the replay](warm-successor.md#a-restart-of-all) showed no gain. |
+| Nine routers' rate, against three's | 2.4× | Not measured | **Missed:** nine never had a p99 under 100 ms | [Four designs](separate-machines.md#three-routers-and-nine), whose p99s at 6,000 a second were 236, 278, 163 and 241 ms. |
+| Orders refused while a shard is added | None | Cannot add one | **Met:** none in six runs | |

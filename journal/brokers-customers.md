@@ -80,7 +80,7 @@ Nobody read the settlements, and no audit was run. The 12 cores were mostly idle
 | Another changed result | 5,149 | 37 | 88 | 36 |
 | 85 s with all nine replicas' snapshots | 34,192 | 9.9 | 199 | 82 |
 
-**Both aims are still missed.** There were three kinds of stall.
+**Both aims were still missed.** There were three kinds of stall.
 
 - **The first result runs cold code.** The leader's thread spent about 30 ms on the desk's change and its first slice, and then each follower spent 15 to 25 ms on the same. The samples show classes being loaded, lambdas being linked and the slice itself, and no walk or copy of all holders.
 - **Mixed collections made the 88 ms.** One router cleared the garbage of the two million orders in eight pauses, which grew from 24 to 81 ms. G1 takes at least an eighth of the chosen old regions in each, whatever its goal. A sweep's allocation probably only brings them sooner.
@@ -97,7 +97,47 @@ The second row is no fair comparison. A mistake in the loading script left that 
 Later in that run, with no sweep or snapshot but a busy machine, an order took 119 ms just as a separate program's sync of the same disk took 85.
 
 The smaller slice was not kept. It does nothing for the two longer stalls, and it makes four times as many log entries, each of which waits for its commit. How much longer a sweep then takes was not measured.
-No second design has been measured for snapshots. The next measurement should give each router a disk of its own.
+
+### Each stall, traced and treated
+
+`lab/drills/customers.py` now builds this cluster and times the other trader's 400 orders a second. Nobody reads the settlements, and no audit is run. Each column is one run, on JDK 17 with heaps of 6 GB and one disk.
+The Xeon cores were set aside for timing, but builds and simulations kept that machine's other cores and its disk busy. The EPYC host withheld 1 s of CPU.
+
+| The slowest order, in ms, and how many took over 50 | 12 Xeon cores, as it was | 32 quiet EPYC cores, with 32 mixed collections | 12 Xeon cores, with those and the rehearsal | The same cluster, restarted |
+|---|--:|--:|--:|--:|
+| Nothing else | | 10; 0 | | 80; 57, while it was cold |
+| The process's first result | 74; 24 | 51; 1 | Spoiled | **19; 0** |
+| Changed results | | 14 and 30; 0 | One spoiled, and 51; 1 | |
+| Three snapshots of the largest shard, beside 3,000 of the broker's orders a second | | 43; 0 | | 55; 4 |
+| Killing a leader | | 62 | | 144 |
+
+The snapshots had 119 MiB on EPYC and 141 MiB on Xeon. In the spoiled spans the drill itself was seconds late, because it had repeated orders that the loading's flood had dismissed. Its trader now rests during the loading.
+
+**Cold code.** The log of loaded classes shows about twenty lambdas being linked at a router's first result. The first slice is then interpreted. In both runs without the rehearsal, the slowest order came in the result's first 30 ms.
+The rehearsal now ends with a broker whose 40 customers are paid by ten results, and the first result's slowest order took 19 ms. That run had no long collection in that span, so the gain is the rehearsal's own. A router that has had no spare time to finish its rehearsal is as cold as before.
+
+**Mixed collections.** With G1's target of eight, they took 43 to 66 ms after the first two, and one router's six pauses made most of the 24 slow orders. With `-XX:G1MixedGCCountTarget=32` they took 18 to 47 ms on Xeon once the loading was over, and up to 86 while it filled the cores. On EPYC the last twenty of each router took 11 to 29 ms.
+The price is that garbage stays four times as long, which a heap of 2 GB with a large book may not have room for. That was not measured, so **only a heap of 4 GB or more gets the option.** The peak and the big night run as before.
+
+**Snapshots.** The guess that a large file was synced at once was wrong: it has always been written and synced in pieces of 512 KiB. On EPYC no order took 30 ms around any of the three, and the 43 came 25 s before the first.
+On Xeon, orders of 55 and 48 ms were due within 20 ms of two of the three saves. That is when the old snapshot and 128 MiB of log are deleted, on a file system that is mounted with `discard`. A collection of 39 ms made another of 50.
+A small program synced a file every millisecond beside each kind of work on 128 MiB, three times:
+
+| Its longest sync, in ms | Idle | Writing in pieces | Deleting at once | Cutting off 1 MiB at a time |
+|---|--:|--:|--:|--:|
+| Xeon | 7 to 9 | 6 to 9 | 14 to 34 | 5 to 10 |
+| EPYC | 0, 0 and 23 | 0 | 10 to 16 | 0 |
+
+So the second design is the commit "Free an old snapshot and its log in pieces". Its one run on a cluster was stopped by a time limit after two snapshots, and left no timings.
+It cuts data files short, so the next commit reverts it until its gain has been shown. That is the next thing to measure. The 199 ms did not come again, and its cause is still unproved.
+
+| The aim | Quiet EPYC cores | A busy Xeon machine |
+|---|---|---|
+| A takeover pauses orders for under 500 ms | 62: met | 144: met |
+| Paying 500,000 holds no order for 50 ms | 14 and 30 when warm. The first took 51 before the rehearsal, and has not been timed there since. | 19 for the first: met. 51 beside a mixed collection: **missed** by one order of 4,811. |
+| Nor does a snapshot | 43: met | 55: **missed** by 4 orders of 10,780 |
+
+One more run on quiet EPYC cores was started, on `fb85f358`. The drill stopped before its first order, because our set-up had failed to install `aiohttp`. So the final code has no timings there.
 
 ## What it costs elsewhere
 

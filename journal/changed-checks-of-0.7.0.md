@@ -221,3 +221,60 @@ A second reader judged that change (`3417ca93`), and planted bugs in `LeaderServ
 | Could that hide an order that waits without bound? | We found no way, by reading. `OrderQueue.drain` is unchanged: it checks each order's age before letting it in, and a timer is always set while any waits. The front also gives up by itself. `c481531b` lets more orders queue, which should not make the branch rarer. Since `0a871cd7` a call can first wait on the wire thread, where the queue's clock does not run. That may be the cause, but it is a guess. |
 
 The comment in `CampaignTest` says 3 s, but seeds that draw a burst let an order wait only 1 s.
+
+## The last changes to the audit
+
+Their author wrote this table. [The last section](#a-second-reading-of-the-last-changes) judges them.
+
+| Check | Change |
+|---|---|
+| A stalled wire thread | Stricter. It writes no `heldUp` line. It excuses a child's late arrival only on its own shard. It writes `feedHeld` only for the feeds that the thread really reads, and only for shards that its router leads. |
+| `stop-early` | Stricter for a stall, and for a packet lost on the way to a venue, which now excuses no stop. **Laxer** for a packet that a feed loses, which had no excuse. A held feed excuses a stop only if the price had reached it just before the hold, or during it. |
+| A lost packet on the way to a venue | Stricter, since it excuses only its own shard. **Laxer** in two ways: it explains a resting child's late fill, and can make a venue count as silent. |
+| `commitsHeld` | **Laxer,** and new. It explains a resting child's late fill, and lets a cancelled order hold size for that much longer. [The three runs](bugs/audit-ignores-lost-packets.md) that needed these are traced. No campaign loses packets. |
+| `FaultRecordTest` | Two cases matched the order of a line's keys, and now match each key. Two cases are new. |
+| The outside check of `nothing-to-close` | Stricter. Open orders excuse it only if their sizes cover what was held, on venues that they may use. A kill excuses none. An open order in dollars has no size, so it still covers all on its venues. |
+| Unspent dollars | Stricter. A corrected price counts only by what it had added to a fill's cost before the order ended. |
+| `CampaignTest` | Stricter. It demands `QUEUED_TOO_LONG` again, as below. |
+
+### Why the campaign missed `QUEUED_TOO_LONG`
+
+A seed with a burst pauses its leader for 1.1 s at one of the 300 tasks that follow a short pause. Orders time out only if some are queued at that task. We counted those tasks in seven seeds that queue their burst in both releases.
+
+| Seed | 28 | 74 | 100 | 122 | 167 | 194 | 195 |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| 0.6.0 | 83 | 0 | 42 | 20 | 228 | 166 | 0 |
+| `bc7b539a` | 24 | 0 | 6 | 20 | 20 | 11 | 0 |
+
+So the chance fell from 26% to 4%. In the three that fell most, the queue now forms after 271 to 289 tasks, where it formed after 16 to 125, and it lasts for fewer tasks. The queues are about as long as before. The fault had lost its aim, and the router had not lost its bound.
+By reading, a wait on the wire thread is not counted by the queue, just as a wait in a socket never was. `LastWord.checkAge` counts both, since it goes by the request's arrival at its front.
+
+A third of those seeds now pause when the shard's thread has put work off, which is how the queue ends a slice. That choice has its own stream, and the old draw is still made. Eleven of seeds 1 to 900 draw it. On top of `bc7b539a` all pass, and six reach the branch. Four of those six still do at `287a6194`. The whole of `CampaignTest` was not run for this change.
+
+## A second reading of the last changes
+
+A model-run reader who wrote none of them read each changed line of the tests, the audit, the outside check, the scenarios and `.ci/run`, from `bc7b539a` to `1a0035f7`. The staged cases were read and not run.
+
+| Check | Verdict |
+|---|---|
+| A stalled wire thread in the audit | Stricter, as its author says. |
+| `ordersHeld`, `commitsHeld`, a venue that seemed silent, and `stop-early` under a held feed | Laxer, and needed. Each lasts only while a packet was really awaited, on that shard. Campaigns lose no packets, so there only `stop-early` during a stall changes, and that got stricter. `commitsHeld` is a little wide: its span is excused whether or not the router had proposed the cancel by then. |
+| `nothing-to-close`, and unspent dollars | Stricter. Neither passes anything that the old form caught. |
+| A third of the bursts' pauses are aimed at the queue | A little narrower, and worth it. Those seeds no longer pause at a random task, and do not come on top of the 300. In return the campaign demands `QUEUED_TOO_LONG` again. |
+| `FaultRecordTest` | As strict, or stricter. It still demands the stall's exact span, and now also the lines for held orders. |
+| `aPickThatMovesAContractLeavesOnePositionInIt` | Rightly replaced, but it left a gap. A later bust still turns the switch on again, and no cluster test reached that. `aLaterBustOnTheOldShardTurnsAMovedContractsSwitchOnAgain` now does, and passes. |
+| The two tests that now bound `forgottenNamedMax` | As strict. The old bound is deleted, and their assertions are unchanged. |
+| `AuthorityTest`, `ReasonsTest`, `LossRuleTest`, `LossCheckTest`, `RandomHistory`, `RelayedOrdersTest`, `ForgottenOrdersTest` | The same. They follow new names and arguments, and no draw moved. |
+| `.ci/run`, `Jvms` and the scenarios | The same tests run in another order. No existing scenario's settings changed. |
+| N4's staged case | As strict. It holds the router's cancel so that the fill can happen, and now fails if nothing filled. No other case uses that proxy. |
+| [The copies](checks-of-0.7.0.md#the-staged-cases) of A1's two and W2 | Stricter. They keep the originals' expectations, and also demand `awaits-reopen`. They no longer try backups that are under 30 s old. |
+| The copies of C3 and W13's three | Stricter, since no alert excuses a difference. W13's reopen whenever they are asked to, in the control too, so they cannot show a needless wait. |
+| The copies of W11's three | Rightly replaced. The counts and the pause are the originals', and the children are now really lost. The long reconciliation's one failure is still unexplained. |
+
+That reader also judged what was added to [the things that no router can prevent](../docs/known-issues.md#what-no-router-can-prevent).
+
+| Item | Verdict |
+|---|---|
+| A FIX engine's clock is set | It holds. The two histories give the same bytes at the same times, and need opposite answers. |
+| An untrue `sessions` | It holds, but its argument asked for too much. The grant need not have been withdrawn: with too low a number in the file, one round of refused or ignored logons ends the search. That row is mended. |
+| A bust after a pick | It holds, and had no argument, which is now written. The 100 ms are our choice, since the old shard looks only ten times a second. Looking at once would shorten them, but not to nothing. |

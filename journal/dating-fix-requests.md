@@ -47,6 +47,6 @@ A model-run tester tried the first version on real processes.
 | Option | Why not |
 |---|---|
 | Keep the engine's offset in its checkpoint | The next connection may come from another machine. |
-| Take a lower bound on the offset only from round trips | It would also catch a Logon that the network held up. But an engine that answers no TestRequest would have every order dated at its Logon. |
+| Take a lower bound on the offset only from round trips | It would also catch a Logon that the network held up. But an engine that answers no TestRequest would have every order dated at its Logon. A round trip now [counts once it has been answered](bugs/steady-delay-passes-for-a-clock.md). |
 | Probe the clock for each order that seems old | We built this first. Messages behind a gap seem old too, so it sent needless TestRequests. Orders now start a probe only once the clock has stayed behind. |
 | Let a vague cancel end all that it may cover | It ends orders that the trader placed afterwards, and says nothing. |

@@ -15,7 +15,10 @@ Each argument gives two situations in which the routers see the same and should 
 | Retired routers are restored from before the cluster grew, and reach none of the added ones | Their disks, files and peers are those of a cluster that never grew and only lost power, which must start with no operator. They now [wait for an operator](long-outages.md), as `RestoredRetiredRoutersTest` shows. | [A changed password](bugs/retired-routers-with-an-old-file.md) keeps them from every venue. Without one, the venues show the loss, and the kill switch goes on. |
 | The added routers were frozen during that restore, and commit before they hear of it | They hear the same from a retired router that is off as from one whose answer is on its way, and must trade in the first case. After a freeze of over 30 s, they now trade nothing. | They ask five times a second, and [both sides stop](bugs/two-histories-meet-too-late.md) at the first answer. |
 | A request waited in a proxy, and its client sent no time | Its bytes, and when they reach the router, are those of a request that was just sent. Refusing every undated change would break all of 0.3.0's clients. | [`Crossvenue-Decided`](dating-changes.md), which the command line and the console send, and `enterBy`. FIX messages carry their time. |
+| A FIX engine's clock is set, and its request is held up or replayed | In one history the clock is 2 s ahead as the engine makes a mass cancel, which waits 2 s in the engine's queue or its link, and the clock is then set right. In the other the clock is always right, and the cancel is made 2 s later and sent at once. The bytes, their arrivals and the answer to every TestRequest are the same. Another sender's order from between must be spared in the first, and ended in the second. Only doubting every mass cancel, and every order after one, is safe in both. | One engine's own requests go by their numbers. A clock that stays set back is [read again](bugs/slow-link-passes-for-a-clock.md). An OrderID names one order for good. |
 | A newly dated and unmarked repeat of a forgotten order, when only a waived venue knows of the loss | In one history this submit traded and was forgotten. In the other a different one was, and this one is new. Disks and request are the same, and the only witness is the venue that does not list. | Nothing trades without the waiver. [Any other repeat is refused](bugs/t1-repeat-after-a-waiver.md). |
+| A venue's `sessions` is untrue, and it refuses a forgotten shard's logon | In one history the venue never granted that session. In the other it did, the shard traded, a restore forgot it, the grant was withdrawn, and the file was lowered or restored too. Disks, files and the venue's answers are the same. | It takes too low a number in the file, and one round of logons that are refused or ignored while shard 0's is taken. [With no `sessions`, the desk waits](bugs/refused-search-forgets-a-shard.md), and a mere limit on their number hides nothing. |
+| An order passes a limit that a bust has used up | Until the bust's report arrives, the shard sees the same with and without it. After a pick, that report goes to the contract's old shard, and its word must travel to the new one. Asking the old shard before each order would only move the race. | The old shard [turns the contract's kill switch on](bugs/position-on-two-shards.md), and looks ten times a second. |
 | A pull misses a venue that was added while its router was away | That router's disk and file are the same whether or not one was added. A pull is for times with no majority, so no peer need be there to say. It could not log on there anyway, unless its file has the venue, and then it pulls there too. | The report lists each venue that was pulled, and the runbook says to check. |
 | New orders trade after a pull whose router has died | If the shard had no child, or was cancelling each itself, the others see the same with and without the pull. | [Older orders wait](possible-pulls.md). Any other pulled child stops the shard, and so does the router's return. |
 
@@ -36,7 +39,6 @@ Another design could avoid these, so [the known issues](../docs/known-issues.md#
 |---|---|---|
 | Routers that are cut off together from shard 0 keep their FIX sessions | They [hear the same](bugs/sessions-deaf-to-shard-0.md) whether the others are dead or trading. If they are dead, a Logout ends every way to cancel. | No report is lost or wrong. Each comes once the partition ends. |
 | Another SenderCompID's order takes a refused ClOrdID | A refused name may be used again at once. The other engine's message may have waited in the network since before the refusal, or have been sent after it. No sequence number orders two engines' messages, and their clocks need not agree. | The refusal claims nothing about other engines, and every session hears of the order. |
-| A held-up FIX cancel with a wrong SendingTime ends a later order of its name | Its bytes and its arrival are those of a prompt cancel of that order, which must be obeyed. | An OrderID in the cancel. An order from a later Logon of the same engine is always spared. |
 | Another firm's size stands exactly where the desk expects its own, or claimed size | The feed and the reports are the same in [each of three pairs of histories](size-in-doubt.md#what-cannot-be-told-apart). To wait in both would cost the order its next best price in the usual one. | A claim lapses after 1.25 round trips and 10 ms. A resting child's size is known at its report, or at the answer to a query. |
 
 The same goes for [cancels after a power cut, with a shard still down](desk-leads.md). They wait because any shard may have saved a key's revocation.

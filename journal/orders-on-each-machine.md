@@ -1,7 +1,7 @@
 # Twice the orders on each machine: where the targets stand
 
 **Most of the targets are missed.** The routers take 0.74 of 0.6.0's CPU for an order on `order-path`, where 0.5 was wanted, and the outbox is still ahead.
-This entry has the table, the last changes to the API's threads and the audit trail, and what was left undone.
+This entry has the table, the last changes to the API's threads and the audit trail, and what was left undone. [A later entry](less-compiling-and-rehearsing.md#every-target) has newer runs, and each design's numbers.
 
 ## The targets
 

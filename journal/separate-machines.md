@@ -59,7 +59,7 @@ The scenario was `order-path.yaml`, with its three skews at 0.5. Each router was
 | One API thread and cycles twice as long, `1dcaf282`, 70107 | 42 / 163 | 53 / 180 | 61 / 323 | 63 / 611 | Refusals | | |
 | 12 + 6 shards, one API thread, `4f570360`, 70108 | 37 / 241 | 53 / 931 | 58 / 3,855 | 55 / 6,205 | 71 / 6,214 | 92 / 3,396 | 119 / 574 |
 
-The audits were clean with 50 ms of slack, but for seed 70109's. It had `ahead-of-venues` and `fill-after-final`, as a clock that is off gives, and its records were gone before the clocks were measured.
+The audits were clean with 50 ms of slack, but for seed 70109's. It had `ahead-of-venues` and `fill-after-final`, as a clock that is off gives, and its records were gone before the clocks were measured. [A test of that](#what-a-clock-that-is-behind-does-to-the-audit) is below.
 **No order was refused while shards were added,** in any of the six runs. The first column includes that time. The load sends no order for a new contract until it is listed.
 
 Two earlier runs tried the method. Three routers at `e21ae4dd` had a p99 of 127 at 6,000 a second and refused from 10,000, with a clean audit. Nine with nine shards from `init` refused from 22,000, and were not audited.
@@ -77,3 +77,19 @@ Two earlier runs tried the method. Three routers at `e21ae4dd` had a p99 of 127 
 | `big-night` through a zone's power cut: p99 under 100 ms | Not measured | **Missed,** by seconds, with three shards and with one for C0 alone |
 | Nine routers' rate with a p99 under 100 ms: 2.4 times three's | Not measured | **Missed.** Three reached 7,000 a second, and nine were never under 100 ms, in four designs. With no refusal, three took 10,000 and nine 27,000, each the highest tried. |
 | Orders refused while a shard is added: none | Cannot add one | **None** |
+
+## What a clock that is behind does to the audit
+
+We took the clean records of a simulated `order-path` run, with seed 70109 and 3,912 orders, and moved every reading of the load's clock. The simulator's record of faults was left out, as a real run has none. The table counts violations.
+
+| The load's clock | Slack | `ahead-of-venues` | `fill-after-final` | `open-child` |
+|---|--:|--:|--:|--:|
+| Right, 50.1 ms behind, or 73 ms ahead | 50 ms | 0 | 0 | 0 |
+| 51 ms behind | 50 ms | 827 | 1,154 | 0 |
+| 55 ms behind | 50 ms | 3,799 | 5,523 | 13 |
+| 73 ms behind | 50 ms | 3,837 | 5,679 | 13 |
+| 73 ms behind | 80 ms | 0 | 0 | 0 |
+
+No other kind appeared. So 73 ms gives exactly the three kinds of the second `big-night` run.
+It gives seed 70109's two kinds alone only when the error just passes the slack and the quickest reports' way back. `open-child` needs a child that ends cancelled, and only 13 of 6,170 did here.
+On the real network that way took longer and varied more, so the band would be higher and wider. A clock that was behind can therefore explain that run. With its records gone, nothing proves that it did.

@@ -57,7 +57,7 @@ A forked desk has one version whichever copy a shard follows, so no word counts 
 | **Allow eight added shards, and ask about all at once** | At Kalshi each probe had read the whole account for `retentionDays`, and thrown away what shard 0's own list had just read. That list now names the other shards' children, so the search costs no message. At a venue with sessions it costs the time of one logon and one list. A shard that is found is added again, and the existing check names and cancels its children. |
 
 Probes can take each other's sessions. So those that were refused are repeated for as long as any other got in, and a venue with one session to spare is asked eight times.
-What this leaves: if a venue refuses all the remaining logons, or ignores them for 4 s, while it takes shard 0's, the search ends there. A venue that gives out sessions one by one answers just so for shards that never were.
+A venue that refused all the remaining logons at first ended the search, which was [a bug](bugs/refused-search-forgets-a-shard.md).
 
 ## Measured
 
@@ -70,6 +70,14 @@ One run each, on three real routers, on a host that other work kept busy. They s
 | An upload of 30,000 contracts to three unreserved shards and a reserved one | 11 s. The shards then had 10,017, 10,017, 10,016 and none. |
 
 An earlier run of `desk-peak`, with a warm-up of 3 s and a campaign running beside it, stalled for 2.8 s and refused six orders as expired. The first of those was refused before the shard was asked for.
+
+**Eight shards, with faults.** A model-run tester asked for eight shards on three real routers while they traded. Four of the requests were followed by a killed leader, a pause, an emptied disk or a cut link.
+The host's load was 150 to 250 on 12 cores, and each router got under 0.4 of a core, so the times say nothing. Both audits were clean, but neither run traded on all eight.
+
+| Seed | Orders | Shards that got a leader | Added shards that traded | Why the others did not |
+|---|--:|---|---|---|
+| 66801 | 1,451, of which 116 were turned down | All eight | One | Shard 2 waited for an emptied router, and the rest came as the traffic ended. |
+| 66802 | 1,065, of which none was turned down | At least six | Four | Shard 5 waited two minutes for an emptied router's JVM to start, and opened once it had. |
 
 ## Wrong guesses
 

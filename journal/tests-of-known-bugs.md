@@ -16,4 +16,7 @@ And [many children's unheard fills](bugs/mass-cancel-repeats-fills.md) can keep 
 **With a model.** A flood whose clients queue and repeat can [fail the audit](floods.md) on real processes, and one run with everything on 5 cores did: 5,675 `late-final` and 1,027 `not-final`. That depends on the machine's speed.
 The simulator charges nothing for work: in `flood.yaml` with `orders.dropAfterMs=null`, a short warm-up and a quiet market, it turned down none of 311,869 orders. So its test runs [a model](bugs/f7-floods-of-clients-that-queue.md).
 
+**Which rows are bugs.** For 0.7.0, each row of the known issues was sorted by whether a fix is wanted. Bounds that we chose, such as 16 MiB of freed positions, and orders that wait behind older stops for want of CPU, are limits.
+Two bugs have no marked test: [the storm of moves](storms-of-moves.md#still-open), and [the one over TLS](bugs/storm-over-tls-on-two-cores.md). Each needs work to outrun the CPU, and neither has been traced to one cause that a test could hold.
+
 **With real processes.** For a time, copies of 39 staged cases stood in for marked tests. They went with their fixes.

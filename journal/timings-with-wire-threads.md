@@ -123,7 +123,7 @@ Each cell has the filled share in % and the surplus in cents, for the `ioc` orde
 
 - **The one quiet pair lost 2.2% of its surplus, so four quiet pairs of four have now lost some.** The other two pairs gained 5 and 6%, but only in runs in which 0.6.0 refused over 10,000 orders.
 - **That pair's loss is in the first rush, on C0.** There the new code filled 21 points less, with 44% less surplus. That costs the whole run 0.092 cents, which is more than its net loss of 0.056. The calm lost 1.5%, and the rest gained 3.1%.
-- **This fits the guess, but does not prove it.** 0.6.0 took 1.2 s at the median for those orders and 5.9 s at the p99, so the books had longer to refill. It is one pair, and no run delayed the new code on purpose.
+- **This fits the guess, but does not prove it.** 0.6.0 took 1.2 s at the median for those orders and 5.9 s at the p99, so the books had longer to refill. It is one pair, and no run delayed the new code on purpose. [Later runs did](a-late-order-saves-more.md), and found that the gain came from a fall in the price.
 
 ### Simulated pairs
 

@@ -114,7 +114,7 @@ The first plain run was disturbed, and shows nothing.
 
 **The scenario's p99 misses the target of 10%, by 72% and 92% in the two good pairs.** The wrong guess was that its stops wait. The busiest contracts wander 20 cents in under a minute, and every stop at a price then trades at once.
 In the three spans where all did wait, the p99 was 79, 86 and 81 ms, against 72 to 86 in the six plain spans. The two that have a good partner were 9% above it and 6% below it.
-So waiting costs little, on thin evidence. The scenario was left as it is, and no second design was built.
+So waiting seemed to cost little, on thin evidence. [Later runs](#stops-that-all-wait) measured it by itself.
 
 **10,000 stops that trigger together** were measured again, on three routers, six venues and 12 cores, in three contracts in turn. Times are ms from the call that moved the book, and all went oldest first.
 
@@ -126,6 +126,28 @@ So waiting costs little, on thin evidence. The scenario was left as it is, and n
 
 So the target of a second is met, unless the routers are starved of CPU.
 
+## Stops that all wait
+The target is for stops that wait, and no run above had only those. These put each stop as far from the market as the load allows, so nearly all are at 0.01 or 0.99.
+A contract can still wander there. We replayed the fair prices of seeds 770101 to 770130, and took the three with the fewest stops in contracts that come near a bound. No run was repeated or left out.
+
+```sh
+./crossvenue run scenarios/desk-peak.yaml --set durationSec=30 --seed 770104
+./crossvenue run scenarios/waiting-stops.yaml --set durationSec=30 --seed 770104 --set 'standing.stopReach=["0.90","0.98"]'
+```
+
+The two runs of a seed did not alternate. They ran side by side on 16 EPYC cores each, with their timed parts together, so that a busy host would disturb both alike. They shared one disk, and changed halves with each seed.
+The code was `2422821f`. All six audits were clean, nothing was refused, and **no stop traded.**
+
+| Seed | Withheld, s | Plain: p50 / p99 | With 100,000 stops | The p99's change | p99 of each 10 s: plain; with stops | Surplus, cents |
+|---|--:|--:|--:|--:|---|--:|
+| 770104 | **56** | 20.4 / 80.1 | 20.2 / 83.6 | +4% | 79, 80, 87; 81, 85, 85 | 2.346 and 2.350 |
+| 770107 | **423** | 30.5 / 114.6 | 29.9 / 111.2 | −3% | 120, 126, 94; 119, 122, 82 | 2.424 and 2.417 |
+| 770118 | 1 | 19.0 / 86.6 | 19.0 / 82.3 | −5% | 88, 86, 86; 84, 83, 81 | 2.441 and 2.449 |
+
+**Waiting stops meet the target of 10%,** and no code was changed for it. Only the last pair was quiet, and the second says little.
+These stops have few distinct prices, and none is near the market. The three spans above in which the scenario's own stops all waited agree with them.
+The scenario as it stands still has a p99 of 137 to 148 ms, because thousands of its stops trade. That is more orders, and not a cost of waiting.
+
 ## Why the runs collapsed
 It can still happen. With seed 723001, on 12 cores of a busy host, the leader's thread was 93% busy at the ordinary rate. C0 then fell to its floor, where all its sell stops had been clamped to 0.01.
 About 6,000 of them sent children within four seconds, which is over twice the scenario's whole rate on top of it. For about 10 s new orders took seconds, and 1,542 were refused. The desk then recovered by itself, with no election and a clean audit.
@@ -134,4 +156,13 @@ So it is an ordinary overload, by orders that were admitted long before and cann
 Collections paused the routers for under 0.8 s each in 103 s. A profile of the same seed in the simulator has the package `release` at about 6% of the samples in the leader's code, most of it for entering and cancelling the stops.
 The two earlier collapses were not examined for triggers.
 
-**Not fixed.** Spacing the triggers out would break the promise to release 10,000 in a second. Planning new orders ahead of triggered stops would take their prices from the older orders. What is left is to make each order cheaper for the leader.
+**Not fixed.** We looked for a way to let triggered stops give way to new orders. None was built, so what follows is arithmetic and not a measurement.
+That leader had 7% of its time to spare, and 6,000 stops are about 9 s of its work.
+
+| Triggered stops could | Why not |
+|---|---|
+| Take turns with new orders | The work is the same. The stops would take twice as long, and about half of the new orders would be refused for all that time. |
+| Use only the time that is left over | Nothing would be refused, but the last stop would wait about two minutes in a falling market, while later orders took its prices. |
+| Be paced by their unfinished children, as expiries are | To release 10,000 in a second, the pace must allow over ten times what that leader could route. |
+
+A refused order's trader hears of it and can decide again. A stop's trader was promised the trade, and may be away. So the stops keep their place, and what is left is to make each order cheaper for the leader.

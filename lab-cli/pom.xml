@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.crossvenue</groupId>
     <artifactId>crossvenue</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>crossvenue-lab-cli</artifactId>
   <description>The lab's commands, the tests on real processes, and the release archive.</description>

@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.crossvenue</groupId>
     <artifactId>crossvenue</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>crossvenue-outside</artifactId>
   <description>A client and a checker written from the docs alone. It depends on no other module, and is not released.</description>

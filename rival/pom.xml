@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.crossvenue</groupId>
     <artifactId>crossvenue</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>crossvenue-rival</artifactId>
   <description>The usual alternative, to measure against: QuickFIX/J on a PostgreSQL outbox. It is not released.</description>

@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.crossvenue</groupId>
     <artifactId>crossvenue</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>crossvenue-server</artifactId>
   <description>The router process, and the main class that runs it or any other command.</description>

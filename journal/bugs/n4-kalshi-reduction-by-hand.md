@@ -18,6 +18,8 @@ The case that first showed it on real processes sells into the child a second af
 | The copy | 0.6.0 | It fails: the venue is quarantined, as it "called it filled at 40 of 100" |
 | The copy | Fixed | It passes, with 40 filled |
 
+A second model wrote the copy again from that description, and it passed on 0.7.0's code.
+
 So the original fails only because it assumes a fix that leaves the reduced child resting for a second.
 
 **What the fix missed.** A list can end a cancelled child too, and it skipped this report. If only the answer to the router's cancel showed the reduction, and a list showed the end first, the whole 100 was routed again. A page now reports the smaller size first. The second case of `aReductionThatOnlyTheAnswerToACancelShowsEndsItsOrder` failed before that.

@@ -6,8 +6,10 @@
 
 **Cause.** It looked the venue's symbol up among today's listings only.
 
-**Fix.** A held symbol that no contract has is looked up in the desk's export, whose rows name their contract and outcome.
+**Fix.** A held symbol that no contract has is looked up among the removed listings that the shards record, by `GET /v1/admin/removed-listings`. One that was removed before they recorded any is looked up in the desk's export, whose rows name their contract and outcome.
 
-**Cost.** The export is then read twice. A position with no fill in the span still shows as two differences. Shards know the removed symbols, but no call of the API gives them.
+At first only the export was used, so a position with no fill in the span still showed as two differences.
 
-**Test.** `ReconcileTest.aPositionIsComparedAfterItsListingWasRemoved`.
+**Cost.** If the shards lack the symbol, the export is read twice, and the span must have a fill under it.
+
+**Test.** `ReconcileTest.aPositionIsComparedAfterItsListingWasRemoved` and `soIsOneThatHasNoFillInTheSpan`. `HttpApiTest` reads a removed listing from real routers.

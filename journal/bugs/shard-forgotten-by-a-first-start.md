@@ -12,4 +12,4 @@ If any shard finds a loss, and the restored log is new or older than `retentionD
 **Tests.** In `AddedShardTest`: `andSoItDoesIfShard0NeverTraded`, `aContractThatTheRestoredFoldersPlaceByItsHashLetsNoRepeatTrade`, `noReadCallsAForgottenOrderUnknownWhileItsShardIsSought`, `aVenueWithOneSessionToSpareIsAskedAboutEachShardInTurn` and `atKalshiShard0sOwnListFindsAForgottenShard`.
 
 **A hole in the search,** found by a model-run tester. A venue with one session to spare is asked in rounds 100 ms apart. If it was slow to free the last round's session, it refused the whole next round, which ended the search with shards unasked.
-A round of refusals now ends it only if the round before had no session either, so such a venue has over a second. `aVenueThatIsSlowToFreeTheSearchsOwnSessionHidesNoShard` fails without that. A venue that takes longer still ends the search.
+A round of refusals now ends it only if the round before had no session either, so such a venue has over a second. `aVenueThatIsSlowToFreeTheSearchsOwnSessionHidesNoShard` fails without that. A venue that took longer still ended the search, [until later](refused-search-forgets-a-shard.md).

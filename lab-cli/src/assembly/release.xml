@@ -52,6 +52,7 @@
         <include>docs/**</include>
         <include>journal/**</include>
         <include>jvm/**</include>
+        <include>lab/drills/*.py</include>
         <include>python/pyproject.toml</include>
         <include>python/examples/*.py</include>
         <include>python/src/crossvenue/*.py</include>

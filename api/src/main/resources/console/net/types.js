@@ -54,7 +54,7 @@
  * @typedef {{childId: string, execId: string, venue: string, price: string, size: number, at: string}} Fill
  * @typedef {Fill & {kind: "bust" | "late-fill" | "price", fee: string}} Correction
  * @typedef {{venue: string, price: string, netPrice: string, size: number, own?: number}} Level
- * @typedef {{venue: string, state: string, halted: boolean, loggedOn: boolean, minSize: number}} Listing
+ * @typedef {{venue: string, state: string, halted: boolean, loggedOn: boolean, minSize: number, sizeStep: number}} Listing
  * @typedef {{bids: Level[], asks: Level[], listings?: Listing[]}} Book
  * @typedef {{name: string, title: string, state?: string, event?: string, closesAt?: string, shard?: number, results?: {venue: string, payout: string, by: string}[]}} Contract
  * @typedef {{venue: string, price: string, size: number, why: string}} PassedOver

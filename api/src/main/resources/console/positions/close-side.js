@@ -9,10 +9,15 @@ import { isKilled } from "../ui/kills.js";
 /** Sizes have two decimals, which a sum of floats would blur. @param {number[]} sizes */
 export const sum = (sizes) => Math.round(100 * sizes.reduce((all, size) => all + size, 0)) / 100;
 
+/** @param {number} size @param {number} step */
+const roundDown = (size, step) => sum([size, -(Math.round(100 * size) % Math.round(100 * step)) / 100]);
+
 /** The sale or the purchase in a Close dialog: its limit, and what the book would give at that limit. */
 export class CloseSide {
   /** What it has to close on each venue. @type {[string, number][]} */
   #parts = [];
+  /** The same without the fractions that those venues cannot trade. @type {[string, number][]} */
+  #tradable = [];
   /** Other firms' levels that can be traded, on any venue. @type {Level[]} */
   #levels = [];
   /** What the router measures the limit on distance from. @type {string | null} */
@@ -63,6 +68,7 @@ export class CloseSide {
     this.sizeMin = Math.ceil(Math.max(0, ...listings.filter(({ venue }) => this.sign * byVenue[venue] < 0).map(({ minSize }) => minSize)));
     this.#market = (this.side === "buy" ? marketToBuy : marketToSell) ?? null;
     this.#parts = Object.entries(byVenue).flatMap(([venue, size]) => (this.sign * size < 0 ? [[venue, Math.abs(size)]] : []));
+    this.#tradable = this.#parts.map(([venue, size]) => [venue, roundDown(size, listings.find((listing) => listing.venue === venue)?.sizeStep ?? 1)]);
     this.#levels = (this.side === "buy" ? asks : bids)
       .filter(({ size, own, limitToTake }) => size > own && limitToTake !== null)
       .filter((level) => listings.some(({ venue, state, halted, loggedOn }) => venue === level.venue && state === "open" && !halted && loggedOn))
@@ -83,7 +89,7 @@ export class CloseSide {
   }
 
   #taken() {
-    const left = new Map(this.#parts);
+    const left = new Map(this.#tradable);
     return this.#levels
       .filter(({ limitToTake }) => !this.limit || this.sign * (micros(this.limit) - micros(limitToTake ?? "")) >= 0)
       .map(({ venue, size, own, netPrice }) => {

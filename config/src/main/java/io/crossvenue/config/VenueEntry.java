@@ -142,6 +142,6 @@ public record VenueEntry(
         if (selfTrade != null) {
             loaded.guarantees().require(terms.selfTrade());
         }
-        return new RouterSettings.VenueEndpoint(terms, loaded, address, secured);
+        return new RouterSettings.VenueEndpoint(terms, loaded, address, secured, sessions);
     }
 }

@@ -241,6 +241,22 @@ class HttpApiTest {
         api.call(409, operator, "retireContract", "", "SNOW");
         api.call(200, trader, "listPositions", "");
         api.call(200, operator, "listBalances", "");
+        api.call(
+                200,
+                operator,
+                "putContract",
+                "{'listings':[{'venue':'alder','symbol':'CLEAR','outcome':'no'},{'venue':'birch','symbol':'MIST'}]}",
+                "FOG");
+        api.call(
+                200,
+                operator,
+                "bookAdjustment",
+                "{'id':'fog','trader':'T5','contract':'FOG','venue':'alder','size':8,'price':'0.40'}");
+        api.call(200, operator, "patchContract", "{'removeVenues':['alder']}", "FOG");
+        assertThat(api.call(200, operator, "listRemovedListings", "")
+                        .path("listings")
+                        .toString())
+                .contains("{\"contract\":\"FOG\",\"venue\":\"alder\",\"symbol\":\"CLEAR\",\"outcome\":\"no\"}");
         api.call(200, trader, "exportSettlements", "");
         api.call(404, operator, "checkLostFills", "", "ELSEWHERE-1", "venue=alder&symbol=C0&side=buy&size=0.5");
         api.call(

@@ -23,6 +23,11 @@ public interface Host {
     /** The most that the heap may hold. */
     long heapBytes();
 
+    /** Only differences mean anything. Any thread may ask. */
+    default ProcessorTimes processorTimes() {
+        return ProcessorTimes.UNKNOWN;
+    }
+
     /** A new generator, for use by one thread. */
     RandomGenerator newRandom();
 

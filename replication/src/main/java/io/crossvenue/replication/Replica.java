@@ -58,6 +58,9 @@ public interface Replica {
     /** Whether the router, which may be this one, has lately been far behind its work. */
     boolean isOverloaded(int router);
 
+    /** For how long followers would now bear with this replica, if it led and its thread were blocked. */
+    long silenceBorneNs();
+
     /** The {@linkplain ShardPlacement#epoch epoch} by whose routers it counts. */
     long epoch();
 }

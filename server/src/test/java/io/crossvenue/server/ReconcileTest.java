@@ -237,6 +237,20 @@ class ReconcileTest {
         assertThat(run.exit()).as(run.toString()).isEqualTo(exit);
     }
 
+    @ParameterizedTest
+    @CsvSource({"-8, 0", "8, 1"})
+    void soIsOneThatHasNoFillInTheSpan(int stated, int exit) throws IOException {
+        router.contracts = "{'name':'RAIN'},{'name':'FOG','listings':[{'venue':'birch','symbol':'MIST'}]}";
+        router.removedListings = "{'contract':'FOG','venue':'alder','symbol':'CLEAR','outcome':'no'}";
+        router.positions = "{'contract':'FOG','size':8,'byVenue':{'alder':8}}";
+        String position = "{\"event\":\"position\",\"contract\":\"CLEAR\",\"size\":" + stated + "}";
+
+        CommandRun run = reconcile(RECORD + position, "--to 2030-02-01");
+
+        assertThat(run.exit()).as(run.toString()).isEqualTo(exit);
+        assertThat(run.out()).doesNotContain("symbol CLEAR");
+    }
+
     @Test
     void theSpanEndsByTheRoutersClock() throws IOException {
         assertThat(reconcile(RECORD, "--partial").out()).contains("4 agree, 0 differ");

@@ -35,6 +35,7 @@ final class StubRouter implements AutoCloseable {
     volatile String copies = "";
     volatile String picked = "";
     volatile String positions = "";
+    volatile String removedListings = "";
     volatile String contracts = "{'name':'RAIN'},{'name':'SNOW'}";
 
     private final HttpServer server;
@@ -73,6 +74,7 @@ final class StubRouter implements AutoCloseable {
             case "/v1/contracts" -> json(call, 200, "{'contracts':[" + contracts + "]}");
             case "/v1/admin/health" -> json(call, 200, "{'shards':[{'alerts':[" + alerts + "]}]}");
             case "/v1/admin/positions" -> json(call, 200, "{'positions':[" + positions + "]}");
+            case "/v1/admin/removed-listings" -> json(call, 200, "{'listings':[" + removedListings + "]}");
             case "/v1/admin/fills" -> export(call);
             case "/v1/admin/adjustments" -> adjustments(call);
             case "/v1/admin/copies" -> json(call, 200, "{'forked':true,'copies':[" + copies + "]}");

@@ -5,6 +5,7 @@ import io.crossvenue.platform.Connection;
 import io.crossvenue.platform.LinkQuality;
 import io.crossvenue.platform.Loop;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
@@ -31,6 +32,7 @@ final class Endpoint implements Connection {
     private VirtualLoop loop;
     private @Nullable Handler handler;
     private ByteBuffer gathered = ByteBuffer.allocate(0);
+    private String opening = "";
     private long unreadBytes;
     private long lastDispatchNs;
     private long lastArrivalNs;
@@ -53,6 +55,10 @@ final class Endpoint implements Connection {
         this.loop = loop;
         process = loop.process;
         process.endpoints.add(this);
+    }
+
+    boolean links(String thread, Address address) {
+        return loop.name.equals(thread) && server.equals(address);
     }
 
     void join(Endpoint other) {
@@ -91,6 +97,10 @@ final class Endpoint implements Connection {
         process.step(Step.SEND, peer.process.machine());
         ByteBuffer bytes = ByteBuffer.wrap(Arrays.copyOf(gathered.array(), gathered.position()));
         gathered.clear();
+        if (opening.isEmpty()) {
+            opening = new String(bytes.array(), StandardCharsets.ISO_8859_1);
+            peer.opening = opening;
+        }
         checksum.update(bytes.array());
         world.witness(checksum.getValue());
         while (bytes.remaining() > 1 && world.random.nextDouble() < world.conditions.splitShare()) {
@@ -168,7 +178,8 @@ final class Endpoint implements Connection {
         LinkQuality path = process.machine().qualityTo.getOrDefault(peer.process.machine(), LinkQuality.PERFECT);
         long pathNs = path.drawNs(world.random, Math.max(0, world.nowNs() - lastDispatchNs));
         if (pathNs > path.delayNs()) {
-            world.losses.lost(server, process.machine(), pathNs);
+            world.losses.accept(
+                    new World.Loss(server, opening, peer.process.machine(), peer.loop.name, process.machine(), pathNs));
         }
         lastDispatchNs = world.nowNs();
         lastArrivalNs = Math.max(lastArrivalNs, world.nowNs() + world.virtualNetwork.latencyNs() + pathNs);

@@ -1,9 +1,11 @@
 package io.crossvenue.virtual;
 
+import io.crossvenue.platform.Address;
 import io.crossvenue.platform.Disk;
 import io.crossvenue.platform.Host;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.platform.Network;
+import io.crossvenue.platform.ProcessorTimes;
 import io.crossvenue.platform.Tls;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,6 +32,8 @@ public final class VirtualHost implements Host {
     private boolean alive = true;
     private int pauses;
     private @Nullable Delay starvation;
+    private ProcessorTimes processorTimes = ProcessorTimes.UNKNOWN;
+    private double withheldShare;
     private long skewMicros;
     private @Nullable Trap trap;
     private @Nullable Runnable beforeClockReading;
@@ -111,9 +115,34 @@ public final class VirtualHost implements Host {
         virtualLoops.stream().filter(loop -> loop.name.equals(thread)).forEach(loop -> loop.stall(time.toNanos()));
     }
 
+    /** Whether a thread of this name has a connection that was made to this address. */
+    public boolean links(String thread, Address server) {
+        return endpoints.stream().anyMatch(endpoint -> endpoint.links(thread, server));
+    }
+
+    /** Whether a thread of this name has, in its present turn, put work off until the next. */
+    public boolean hasWorkLeft(String thread) {
+        return virtualLoops.stream().anyMatch(loop -> loop.name.equals(thread) && loop.workLeft);
+    }
+
     /** As on a machine with too few processors: each thread waits this long after each of its turns. Null ends that. */
     public void starve(@Nullable Delay betweenTurns) {
         starvation = betweenTurns;
+    }
+
+    /** From now on the machine says that its host withholds this share of its time. Only {@link #starve} slows anything. */
+    public void withholdProcessors(double share) {
+        processorTimes();
+        withheldShare = share;
+    }
+
+    @Override
+    public ProcessorTimes processorTimes() {
+        long passedNs = world.horizonNs() - processorTimes.total();
+        long stolenNs = (long) (withheldShare * passedNs);
+        processorTimes = new ProcessorTimes(
+                processorTimes.own() + passedNs - stolenNs, 0, processorTimes.stolen() + stolenNs, 0);
+        return processorTimes;
     }
 
     /** Sets how far this process's wall clock is from true time. */

@@ -32,7 +32,7 @@ public final class World {
     VirtualLoop running;
 
     TurnListener turns = new TurnListener() {};
-    LossListener losses = (server, receiver, heldNs) -> {};
+    Consumer<Loss> losses = loss -> {};
 
     /** See {@link io.crossvenue.platform.Host#survivesBugs}. Only a test of containment sets it. */
     public boolean survivesBugs;
@@ -58,11 +58,14 @@ public final class World {
         default void ended(Machine machine) {}
     }
 
-    /** Hears of each write that a link loses. It holds up all that follows on its connection, until it has been sent again. */
-    public interface LossListener {
-        /** The server is the address that the connection was made to. */
-        void lost(Address server, Machine receiver, long heldNs);
-    }
+    /**
+     * A write that a link has lost. It holds up all that follows on its connection, until it has been sent again.
+     *
+     * @param server the address that the connection was made to
+     * @param opening the first bytes that were written on the connection, each as a character
+     */
+    public record Loss(
+            Address server, String opening, Machine sender, String senderThread, Machine receiver, long heldNs) {}
 
     public World(long seed) {
         random = new SplittableRandom(seed);
@@ -86,7 +89,7 @@ public final class World {
         turns = listener;
     }
 
-    public void onLoss(LossListener listener) {
+    public void onLoss(Consumer<Loss> listener) {
         losses = listener;
     }
 

@@ -33,6 +33,9 @@ final class KeyWords {
     /** A word that needs more is hidden at once. No valid request has one that needs half as many. */
     private static final int WORD_TRIES_MAX = 1_000_000;
 
+    /** So is a word whose escapes are nested so deeply that it can be read in more ways. */
+    private static final int READINGS_MAX = 16;
+
     /** Traders repeat their contracts and accounts, and each FIX report repeats its order's id. */
     private static final int HARMLESS_WORDS_MAX = 1 << 12;
 
@@ -118,11 +121,8 @@ final class KeyWords {
 
     private void searchWord(String word, int start, BitSet keys) {
         List<Reading> readings = readings(word, start);
-        long tries = 0;
-        for (Reading reading : readings) {
-            tries += reading.tries();
-        }
-        if (tries > sureTries && (tries > WORD_TRIES_MAX || late.getAsBoolean())) {
+        long tries = tries(readings);
+        if (tooMany(readings) || (tries > sureTries && late.getAsBoolean())) {
             keys.set(start, start + word.length());
             return;
         }
@@ -149,27 +149,49 @@ final class KeyWords {
                 && desk.traderWithKeyHash(HexFormat.of().formatHex(hash)) != null;
     }
 
-    /** The word as it stands, and then without each kind of escape that it has. */
+    /** The word as it stands, and then without each kind of escape, again and again. It stops once there are too many to try. */
     private static List<Reading> readings(String word, int start) {
         List<Reading> readings = new ArrayList<>();
         int[] places = new int[word.length() + 1];
         Arrays.setAll(places, at -> start + at);
         readings.add(new Reading(word, places));
-        for (Pattern escapes : ESCAPES) {
-            if ((word.indexOf('%') >= 0 || word.indexOf('\\') >= 0)
-                    && escapes.matcher(word).find()) {
-                readings.add(unescaped(word, start, escapes.matcher(word)));
+        if (word.indexOf('%') < 0 && word.indexOf('\\') < 0) {
+            return readings;
+        }
+        for (int next = 0; next < readings.size() && !tooMany(readings); next++) {
+            Reading escaped = readings.get(next);
+            for (Pattern escapes : ESCAPES) {
+                Matcher escape = escapes.matcher(escaped.word);
+                if (escape.find()) {
+                    Reading plain = unescaped(escaped, escape);
+                    if (readings.stream().noneMatch(known -> known.word.equals(plain.word))) {
+                        readings.add(plain);
+                    }
+                }
             }
         }
         return readings;
     }
 
+    private static boolean tooMany(List<Reading> readings) {
+        return readings.size() > READINGS_MAX || tries(readings) > WORD_TRIES_MAX;
+    }
+
+    private static long tries(List<Reading> readings) {
+        long tries = 0;
+        for (Reading reading : readings) {
+            tries += reading.tries();
+        }
+        return tries;
+    }
+
     /** Unlike a decoder of URLs or of JSON, it takes a piece of either, however that was cut. */
-    private static Reading unescaped(String word, int start, Matcher escape) {
+    private static Reading unescaped(Reading escaped, Matcher escape) {
+        String word = escaped.word;
         StringBuilder plain = new StringBuilder();
         int[] places = new int[word.length() + 1];
         for (int at = 0; at < word.length(); ) {
-            places[plain.length()] = start + at;
+            places[plain.length()] = escaped.places[at];
             if (escape.region(at, word.length()).lookingAt()) {
                 plain.append(
                         escape.group(1) == null
@@ -180,7 +202,7 @@ final class KeyWords {
                 plain.append(word.charAt(at++));
             }
         }
-        places[plain.length()] = start + word.length();
+        places[plain.length()] = escaped.places[word.length()];
         return new Reading(plain.toString(), places);
     }
 }

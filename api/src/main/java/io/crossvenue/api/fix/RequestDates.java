@@ -153,7 +153,7 @@ final class RequestDates {
         }
 
         private boolean seemsOld() {
-            return arrived.earliestMicros() - stated.latestMicros() > LATE_MICROS;
+            return clock.slowLink() || arrived.earliestMicros() - stated.latestMicros() > LATE_MICROS;
         }
 
         private ChangeDate widest() {

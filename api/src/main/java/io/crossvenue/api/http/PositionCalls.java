@@ -96,6 +96,20 @@ final class PositionCalls {
                                         PositionJson.balance(each, venue.name(), reported.get(venue.name())))));
     }
 
+    CompletableFuture<HttpAnswer> removedListings(HttpCall call) {
+        call.query();
+        return front.removedSymbols()
+                .thenApply(removed -> HttpAnswer.ok(
+                        removed,
+                        (out, rows) -> out.list(
+                                "listings",
+                                rows,
+                                (each, row) -> each.text("contract", row.contract())
+                                        .text("venue", row.listing().venue())
+                                        .text("symbol", row.listing().symbol())
+                                        .word("outcome", row.listing().outcome()))));
+    }
+
     /** A misspelt name must not read as a flat position. */
     private String contract(Query query) {
         String name = query.text("contract");

@@ -150,6 +150,7 @@ final class Routes {
                         0,
                         call -> FillExport.statement(apiThread, call)));
         operator(GET, "/balances", "listBalances", positions::balances);
+        operator(GET, "/removed-listings", "listRemovedListings", positions::removedListings);
         add(
                 GET,
                 "/v1/fills",

@@ -193,8 +193,8 @@ public final class ChangeSummary {
     private static <T> String plain(T value, JsonOut.Shape<T> shape) {
         return JsonOut.render(value, shape)
                 .toString()
+                .replace("\":", " ")
                 .replace("\"", "")
-                .replace(",", ", ")
-                .replace(":", " ");
+                .replace(",", ", ");
     }
 }

@@ -32,7 +32,8 @@ public final class MarketJson {
                                 .flag("halted", listing.halted())
                                 .flag("loggedOn", loggedOn.contains(listing.venue()))
                                 .price("tick", listing.tick())
-                                .size("minSize", listing.minSize()));
+                                .size("minSize", listing.minSize())
+                                .size("sizeStep", listing.sizeStep()));
     }
 
     public static JsonOut.Shape<Quote> quote(String contract, Terms terms) {

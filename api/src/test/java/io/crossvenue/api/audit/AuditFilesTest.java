@@ -1,6 +1,7 @@
 package io.crossvenue.api.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.config.Keys;
 import io.crossvenue.core.desk.Desk;
@@ -25,6 +26,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 @Timeout(60)
 @Tag("slow")
@@ -349,6 +352,33 @@ class AuditFilesTest {
         runToItsEnd();
 
         assertThat(file("1970-01-02")).content().containsOnlyOnce("gap");
+    }
+
+    /** Copying over the mark keeps its inode, as a file system does that hands a deleted file's number out again. */
+    @Test
+    @ExpectedToFail(
+            value = "only its inode tells the mark from a backup's",
+            withExceptions = MultipleFailuresError.class)
+    void soIsOneWhoseMarkGetsTheSameInode() throws Exception {
+        runToItsEnd();
+        shell("mkdir backup && cp -a audit* backup");
+        runToItsEnd();
+        shell("rm -r audit audit.run.* && cp -a backup/* .");
+        runToItsEnd();
+
+        assertSoftly(softly -> softly.assertThat(file("1970-01-02")).content().contains("gap"));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a folder that has moved to another file system is a copy, like a restored one",
+            withExceptions = MultipleFailuresError.class)
+    void aMoveToAnotherFileSystemIsNoGap() throws Exception {
+        runToItsEnd();
+        shell("mkdir old && mv audit* old && cp -a old/* .");
+        runToItsEnd();
+
+        assertSoftly(softly -> softly.assertThat(file("1970-01-02")).content().doesNotContain("gap"));
     }
 
     @Test

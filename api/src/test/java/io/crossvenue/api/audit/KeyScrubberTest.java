@@ -112,6 +112,24 @@ class KeyScrubberTest {
     }
 
     @Test
+    void anUnusedKeyIsHiddenHoweverOftenItIsEscaped() {
+        String key = "q8Zf/K2mX+a\"7=wTb1c9dE";
+        Desk desk = Desk.of(new DeskChange.PutTraders(
+                List.of(new Trader("bob", Role.TRADER, List.of(Keys.hash(key)), Limits.UNSET))));
+        for (String inner : List.of(key, key.replace("\"", "\\\""))) {
+            String spelt = inner;
+            for (int times = 1; times <= 20; times++) {
+                spelt = URLEncoder.encode(spelt, StandardCharsets.UTF_8);
+                String kept = keys.scrub("?account=" + spelt + "&side=buy", desk);
+                assertThat(kept).as("%s times", times).isIn("?account=[a key]&side=buy", "[a key]");
+                assertThat(kept.contains("side") || times > 3)
+                        .as("the rest of %s", kept)
+                        .isTrue();
+            }
+        }
+    }
+
+    @Test
     void anUnusedKeyIsHiddenBesideASpaceHoweverThatIsSpeltAndInUtf16() {
         for (String space : List.of("%0D", "%0a", "%09", "%20", "+", "\\n", "\\r", "\\t", "\\u000A")) {
             assertThat(keys.scrub("made with" + space + SHORT + space, DESK))

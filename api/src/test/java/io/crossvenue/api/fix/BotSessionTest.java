@@ -2,6 +2,7 @@ package io.crossvenue.api.fix;
 
 import static io.crossvenue.api.fix.Bench.BUY_100;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.api.CutOff;
 import io.crossvenue.core.Refusal;
@@ -11,6 +12,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Mass cancels and leases in the cases that a healthy cluster seldom shows. */
 @Tag("slow")
@@ -224,6 +227,23 @@ class BotSessionTest {
 
         assertThat(renewalsDuring(() -> bench.pass(1))).isZero();
         assertThat(leased.heard(35)).filteredOn("35=9"::equals).hasSize(TradingSession.CANCELS_MAX + 5_000);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "bytes that wait in the socket count from when they are read",
+            withExceptions = MultipleFailuresError.class)
+    void norDoThoseThatWaitedInTheSocket() {
+        RawTrader leased = leaveUnanswered(4 * TradingSession.CANCELS_MAX);
+        long silentSinceMicros = bench.world.wallMicros() - 500_000;
+
+        leased.answersTestRequests = false;
+        cluster.answers.open();
+        bench.pass(1);
+
+        assertThat(leased.heard(35)).filteredOn("35=9"::equals).hasSize(4 * TradingSession.CANCELS_MAX);
+        assertSoftly(softly ->
+                softly.assertThat(cluster.lastRenewal.wantedAtMicros()).isLessThan(silentSinceMicros));
     }
 
     @Test

@@ -19,6 +19,7 @@ import io.crossvenue.core.plan.MergedBook;
 import io.crossvenue.core.plan.Quote;
 import io.crossvenue.core.position.CustomerStakes;
 import io.crossvenue.core.position.Grouping;
+import io.crossvenue.core.position.RemovedSymbols;
 import io.crossvenue.core.position.SettlementMark;
 import io.crossvenue.core.position.Settlements;
 import io.crossvenue.core.position.Stakes;
@@ -90,6 +91,11 @@ abstract class FixOnlyFront implements Front {
 
     @Override
     public CompletableFuture<Page> findOrders(String by, OrderFilter filter, Cursor from, int limit) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<List<RemovedSymbols.Row>> removedSymbols() {
         throw new UnsupportedOperationException();
     }
 

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 
 /** A mass cancel ends or bars the orders that came before it and no later ones, whichever of them is held up. */
@@ -81,6 +82,21 @@ class MassCancelOrderTest {
 
         cancelAllDated(decidedMicros - 140_000, spanMillis);
         assertThat(open()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the 150 ms count from the date, and not from the sending",
+            withExceptions = AssertionError.class)
+    void itSparesThemAlsoWhenTheKernelDatesItOneTickLate() {
+        long tickMicros = 4_000;
+        other.send("D", "11=order|" + BUY_100);
+        long sentMicros = bench.cluster.all().get(0).decidedAtMicros() - 152_000;
+        pause();
+
+        cancelAllDated(sentMicros + tickMicros, 0);
+
+        assertThat(open()).containsExactly("order");
     }
 
     @SuppressWarnings("FutureReturnValueIgnored")

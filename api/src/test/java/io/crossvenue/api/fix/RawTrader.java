@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.crossvenue.platform.Connection;
 import io.crossvenue.platform.Loop;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -30,6 +31,9 @@ final class RawTrader implements Connection.Handler {
 
     long nextOut = 1;
     long clockOffsetSec;
+    /** All that it writes takes this much longer to reach the router. */
+    Duration linkDelay = Duration.ZERO;
+
     boolean wholeSeconds;
     /** The clock moves in steps of this size. */
     long tickMillis = 1;
@@ -86,6 +90,8 @@ final class RawTrader implements Connection.Handler {
     void write(String bytes) {
         if (heldUp != null) {
             heldUp.add(bytes);
+        } else if (!linkDelay.isZero()) {
+            loop.schedule(linkDelay.toNanos(), () -> connection.send(ByteBuffer.wrap(bytes.getBytes(ISO_8859_1))));
         } else if (connection != null) {
             loop.execute(() -> connection.send(ByteBuffer.wrap(bytes.getBytes(ISO_8859_1))));
         }

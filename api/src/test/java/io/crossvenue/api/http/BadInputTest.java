@@ -86,6 +86,8 @@ class BadInputTest {
             100      | null,"amount":"-1"                         | amount must be from 0.01 to 10000000
             100      | null,"amount":"0.0100001"                  | amount may have at most 6 decimals
             100      | null,"amount":"$20"                        | amount
+            100      | 100,"account":7                            | account must be a string
+            100      | 100,"account":"a\\u0001b"                  | account must be text without control characters
             100      | 100,"sise":5                               | unknown field 'sise'
             100      | [[[[[[[[[1]]]]]]]]]                        | nested more than 8 deep
             "0.53"   | "0"                                        | limit must be above 0 and at most 1 for a buy

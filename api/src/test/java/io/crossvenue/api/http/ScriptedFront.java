@@ -47,6 +47,7 @@ import io.crossvenue.core.plan.MergedBook;
 import io.crossvenue.core.plan.Quote;
 import io.crossvenue.core.position.CustomerStakes;
 import io.crossvenue.core.position.Grouping;
+import io.crossvenue.core.position.RemovedSymbols;
 import io.crossvenue.core.position.SettlementMark;
 import io.crossvenue.core.position.Settlements;
 import io.crossvenue.core.position.Stakes;
@@ -469,6 +470,11 @@ final class ScriptedFront implements Front {
 
     @Override
     public CompletableFuture<Accepted> closeFor(String operator, OrderKey key, Terms terms, Timing timing) {
+        return refuse(Refusal.Kind.UNAVAILABLE);
+    }
+
+    @Override
+    public CompletableFuture<List<RemovedSymbols.Row>> removedSymbols() {
         return refuse(Refusal.Kind.UNAVAILABLE);
     }
 

@@ -38,7 +38,7 @@ class ReasonsTest {
     }
 
     private static List<String> listedUnder(String heading) throws IOException {
-        String page = Files.readString(Path.of("../docs/routing.md"));
+        String page = Files.readString(Path.of("../docs/reasons.md"));
         String section = page.split("\n## " + heading + "\n", 2)[1].split("\n## ", 2)[0];
         return ROW.matcher(section).results().map(row -> row.group(1)).toList();
     }

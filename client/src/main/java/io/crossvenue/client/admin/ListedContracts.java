@@ -59,13 +59,15 @@ final class ListedContracts {
         if (contract.path("listings").isEmpty()) {
             bySymbol.put(List.of("", name), new Listed(name, Outcome.YES));
         }
-        contract.path("listings")
-                .forEach(listing -> bySymbol.put(
-                        List.of(
-                                listing.path("venue").asText(),
-                                listing.path("symbol").asText()),
-                        new Listed(
-                                name,
-                                Words.choice("outcome", listing.path("outcome").asText("yes"), Outcome.class))));
+        contract.path("listings").forEach(listing -> put(bySymbol, name, listing));
+    }
+
+    /** The map is by venue and symbol. */
+    static void put(Map<List<String>, Listed> into, String contract, JsonNode listing) {
+        into.put(
+                List.of(listing.path("venue").asText(), listing.path("symbol").asText()),
+                new Listed(
+                        contract,
+                        Words.choice("outcome", listing.path("outcome").asText("yes"), Outcome.class)));
     }
 }

@@ -41,7 +41,7 @@ final class StatedPositions {
         }
     }
 
-    /** The desk's export of fills tells whose a symbol was, once its listing has been removed. */
+    /** The desk's export of fills tells whose a symbol was, if its listing was removed before the shards recorded that. */
     StatedPositions(Path export) {
         this.export = export;
     }
@@ -84,7 +84,7 @@ final class StatedPositions {
         Map<String, Map<String, Long>> theirs = new TreeMap<>();
         Stream.concat(held.keySet().stream(), others.stream())
                 .forEach(contract -> theirs.put(contract, new HashMap<>()));
-        Map<List<String>, ListedContracts.Listed> removed = removedListings(contracts);
+        Map<List<String>, ListedContracts.Listed> removed = removedListings(api, contracts);
         stated.forEach((venue, bySymbol) -> bySymbol.forEach((symbol, line) -> {
             ListedContracts.Listed listed = removed.getOrDefault(List.of(venue, symbol), contracts.find(venue, symbol));
             theirs.computeIfAbsent(listed == null ? "symbol " + symbol : listed.contract(), name -> new HashMap<>())
@@ -96,8 +96,9 @@ final class StatedPositions {
                 .toList();
     }
 
-    /** By venue and symbol, those under which something is held. The export is read again only if there may be one. */
-    private Map<List<String>, ListedContracts.Listed> removedListings(ListedContracts contracts) throws IOException {
+    /** By venue and symbol, those under which something is held. The export is read again only if the shards lack one. */
+    private Map<List<String>, ListedContracts.Listed> removedListings(ApiClient api, ListedContracts contracts)
+            throws IOException, InterruptedException {
         Set<List<String>> unlisted = new HashSet<>();
         stated.forEach((venue, bySymbol) -> bySymbol.forEach((symbol, line) -> {
             if (line.size != 0 && contracts.find(venue, symbol) == null) {
@@ -107,9 +108,15 @@ final class StatedPositions {
         if (unlisted.isEmpty()) {
             return Map.of();
         }
-        Map<List<String>, ListedContracts.Listed> traded = DeskRecord.listings(export);
-        traded.keySet().retainAll(unlisted);
-        return traded;
+        Map<List<String>, ListedContracts.Listed> removed = new HashMap<>();
+        for (JsonNode row : api.get(OperatorCommand.admin("removed-listings")).path("listings")) {
+            ListedContracts.put(removed, row.path("contract").asText(), row);
+        }
+        if (!removed.keySet().containsAll(unlisted)) {
+            DeskRecord.listings(export).forEach(removed::putIfAbsent);
+        }
+        removed.keySet().retainAll(unlisted);
+        return removed;
     }
 
     /**

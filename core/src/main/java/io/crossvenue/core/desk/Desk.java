@@ -191,6 +191,11 @@ public final class Desk {
         return last != null && last.by().equals(DeskCopies.AUTHOR);
     }
 
+    /** Whether it is forked, or ever was. */
+    public boolean hasForked() {
+        return !copyParts.isEmpty();
+    }
+
     /** While it is forked, each copy whole. Otherwise, the {@link OwnRows} of each copy that has been dropped. */
     Map<DeskVersion, DeskChange> keptCopies() {
         return copyParts.stream()

@@ -145,6 +145,14 @@ final class QueryQueues {
         pump.run();
     }
 
+    /** A child that waits among the stuck ones no longer does. */
+    void hurry(ChildWatch watch) {
+        if (stuck.remove(watch)) {
+            urgent.add(watch);
+            pump.run();
+        }
+    }
+
     boolean waitsToAsk(ChildWatch watch) {
         return urgent.contains(watch) || stuck.contains(watch);
     }

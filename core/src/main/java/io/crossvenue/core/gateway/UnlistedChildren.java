@@ -32,8 +32,9 @@ final class UnlistedChildren {
         List<ChildWatch> lacking = poller.watches()
                 .filter(watch -> !watch.accountedFor(asOfMicros))
                 .collect(Collectors.toCollection(ArrayList::new));
-        // The others are being asked about already.
+        // The others are being asked about already. One more answer shows a lost child to be absent, so it goes ahead.
         lacking.stream().filter(ChildWatch::quiet).forEach(poller::askInTurn);
+        lacking.stream().filter(watch -> watch.beyondProof).forEach(poller.scheduler.queries::hurry);
         await(lacking, asOfMicros, time.nowNs(), then);
     }
 

@@ -47,6 +47,7 @@ public final class HistoryIntegrity implements History {
     private @Nullable Note loss;
     private boolean mayBePull;
     private ForgottenOrders forgotten;
+    private DroppedTags dropped;
     private ForgottenOrders lostFills;
     private long unnamedMicros;
     private long lastPickMicros;
@@ -84,6 +85,7 @@ public final class HistoryIntegrity implements History {
         mayBePull = state.mayBePull();
         lastLossMicros = state.lastLossMicros();
         forgotten = ForgottenOrders.of(state.forgotten());
+        dropped = DroppedTags.of(state.droppedTags());
         lostFills = ForgottenOrders.of(state.lostFills());
         unnamedMicros = state.unnamedMicros();
         outages = state.outages();
@@ -112,7 +114,8 @@ public final class HistoryIntegrity implements History {
                 lostFills,
                 doubtedCancel,
                 outages,
-                lastPickMicros);
+                lastPickMicros,
+                dropped);
     }
 
     @Override
@@ -149,6 +152,11 @@ public final class HistoryIntegrity implements History {
     public @Nullable String forgottenOrder(OrderKey key) {
         long number = anyForgotten() ? forgotten.numberOf(OrderIds.tagOf(key)) : 0;
         return number == 0 ? null : ledger.ids().of(number, key);
+    }
+
+    @Override
+    public boolean mayBeDropped(OrderKey key) {
+        return !dropped.isEmpty() && dropped.mayHave(OrderIds.tagOf(key));
     }
 
     @Override
@@ -479,7 +487,7 @@ public final class HistoryIntegrity implements History {
         ledger.rulesChanged();
     }
 
-    public boolean nameForgotten(List<String> orderIds, long atMicros) {
+    public boolean nameForgotten(List<String> orderIds, int namedMax, long atMicros) {
         OrderIds ids = ledger.ids();
         SortedMap<Long, Long> news = new TreeMap<>();
         boolean untagged = false;
@@ -494,9 +502,12 @@ public final class HistoryIntegrity implements History {
         if (!news.isEmpty()) {
             forgotten = forgotten.plus(news);
         }
-        boolean full = forgotten.orders() > ForgottenOrders.ORDERS_MAX;
+        int ordersMax = namedMax == 0 ? ForgottenOrders.ORDERS_MAX : namedMax;
+        boolean full = forgotten.orders() > ordersMax;
         if (full) {
-            forgotten = forgotten.withoutTheOldest();
+            ForgottenOrders kept = forgotten.withoutTheOldest(ordersMax);
+            dropped = namedMax == 0 ? dropped : dropped.plus(forgotten.tagsNotIn(kept));
+            forgotten = kept;
         }
         return ((untagged || full) && unnamed(atMicros)) || !news.isEmpty();
     }
@@ -512,7 +523,7 @@ public final class HistoryIntegrity implements History {
             return false;
         }
         ForgottenOrders all = lostFills.plus(news);
-        lostFills = all.orders() > ForgottenOrders.ORDERS_MAX ? all.withoutTheOldest() : all;
+        lostFills = all.orders() > ForgottenOrders.ORDERS_MAX ? all.withoutTheOldest(ForgottenOrders.ORDERS_MAX) : all;
         return true;
     }
 
@@ -541,6 +552,7 @@ public final class HistoryIntegrity implements History {
             return false;
         }
         forgotten = ForgottenOrders.NONE;
+        dropped = DroppedTags.NONE;
         lostFills = ForgottenOrders.NONE;
         earlierLossesAreUnnamed();
         return true;

@@ -19,6 +19,7 @@ public record ListingState(
         boolean halted,
         int tick,
         long minSize,
+        long sizeStep,
         boolean unknownSymbol) {
 
     /** A contract with no symbols of its own is expected to be unknown on some venues, but not on all. */
@@ -34,6 +35,7 @@ public record ListingState(
                 book.halted(),
                 rules.tick(),
                 rules.minRestingSize(),
+                rules.sizeStep(),
                 unknown);
     }
 }

@@ -15,8 +15,8 @@ public record AfterPicks(List<Renamed> renamed, String doubt) {
 
     /** See {@link Renaming}. The contract's orders up to this number trade in {@code to}. */
     public record Renamed(String contract, long lastOrder, String to) {
-        public String describeUncounted() {
-            return "the limits of " + contract + " cannot count what this shard holds as " + to
+        public String describeUncounted(int shard) {
+            return "the limits of " + contract + " cannot count what shard " + shard + " holds as " + to
                     + ", so its kill switch stays on. Move those positions with 'crossvenue admin adjust', and then turn it off";
         }
     }

@@ -67,7 +67,7 @@ final class RandomHistory {
             return new DeskChange.SetKill(new Kill(Kill.Scope.TRADER, name), false);
         }
         LossCount count = (trader.loss() == null ? LossCount.FIRST : trader.loss())
-                .from(atMicros, List.of((long) random.nextInt(99)));
+                .from(atMicros, List.of((long) random.nextInt(99)), List.of());
         return random.nextBoolean()
                 ? new DeskChange.BreachLossLimit(name, count.breached(atMicros, 1L + random.nextInt(99)))
                 : new DeskChange.CountLosses(List.of(new LossCount.Step(name, trader.loss(), count)));

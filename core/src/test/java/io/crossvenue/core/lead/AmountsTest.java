@@ -111,6 +111,51 @@ class AmountsTest {
         assertThat(shard.leader.quote("T", "C", spend(50)).shortfall()).isEqualTo(Stop.SIZE_LIMIT);
     }
 
+    /** What is left may buy a contract at the market, though not at the limit. */
+    @ParameterizedTest
+    @CsvSource({
+        "10.50, 100, 0, -1, NO_LIQUIDITY",
+        "10.05, 100, 0, -1,",
+        "20, 100, 0, -1, NO_LIQUIDITY",
+        "5.05, 100, 0, -1,",
+        "0.05, 100, 0, -1, AMOUNT_TOO_SMALL",
+        "5, 0, 0, -1, NO_LIQUIDITY",
+        "6.50, 100, 60, -1, SIZE_LIMIT",
+        "6.05, 100, 60, -1,",
+        "20, 100, 60, -1, SIZE_LIMIT",
+        "5.05, 100, 0, 0,",
+        "20, 100, 60, 0, TIME_UP"
+    })
+    void aQuoteGivesItsOrdersReason(double dollars, int offered, int sizeLimit, int workMillis, Stop reason) {
+        shard.change(new DeskChange.SetLimits("T", new Limits(sizeLimit, 0, 0, 0, 2_000, 500)));
+        shard.a.asks(1_000, offered);
+        Terms terms = new Terms(
+                        Side.BUY,
+                        Outcome.YES,
+                        0,
+                        9_900,
+                        TimeInForce.IOC,
+                        0,
+                        OrderOptions.NONE.withWorkForMillis(workMillis))
+                .withAmount(Math.round(dollars * 1_000_000))
+                .checked();
+        Quote quote = shard.leader.quote("T", "C", terms);
+        int bought = (int) (quote.legs().stream().mapToLong(Quote.Leg::size).sum() / Sizes.ONE);
+
+        long order = shard.submit(terms);
+        if (bought > 0) {
+            shard.a.asks(1_000, offered - bought);
+            shard.a.reports(ChildState.FILLED, bought, fill("x", 1_000, bought, 0));
+        }
+        shard.waitMillis(6_000);
+
+        Order ended = shard.order(order);
+        assertThat(ended.status() == Status.FILLED ? null : ended.stop())
+                .as("order")
+                .isEqualTo(reason);
+        assertThat(quote.shortfall()).as("quote").isEqualTo(reason);
+    }
+
     @Test
     void aRestThatCouldBuyFractionsIsNotFilledWhenTheMarketRunsOut() {
         VenueTerms fractions = new VenueTerms("A", Finality.ORDERED, 100, 3_000, 0, Fees.FREE).withSizeStep(1);

@@ -9,6 +9,7 @@ import io.crossvenue.core.desk.Adjustment;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.ListingTerms;
+import io.crossvenue.core.ledger.ShardCommand;
 import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.ChildState;
@@ -44,6 +45,16 @@ class SlicesTest {
         run(5_000);
         assertThat(released(order)).isEqualTo(100);
         assertThat(shard.order(order).reserved()).isEqualTo(100_00);
+    }
+
+    @Test
+    void theyAreCountedFromTheSubmitEvenIfEarlierCommandsWaitToBeLogged() {
+        shard.leader.propose(new ShardCommand.Alert("ops", "earlier"));
+        shard.time.advance(20, () -> {});
+
+        long order = sliced(100, 10_000, 5_000);
+
+        assertThat(released(order)).isEqualTo(50);
     }
 
     @Test

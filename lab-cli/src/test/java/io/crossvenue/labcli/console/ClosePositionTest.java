@@ -40,6 +40,19 @@ class ClosePositionTest extends ConsoleFixture {
     }
 
     @Test
+    void aFractionThatItsVenueCannotTradeWouldNotClose() throws Exception {
+        terminal.ok("admin trader T12");
+        CLUSTER.setBook("alder", "C12", "0.40 500", "");
+        terminal.ok("admin adjust T12 C12 alder 10.5 0.40 --id fraction");
+        browser.signIn(url(0) + "/#positions", CLUSTER.info().operatorKey());
+        browser.click("#close-for");
+        browser.type("dialog [name=trader]", "T12");
+        browser.type("dialog [name=contract]", "C12", Keys.ENTER);
+
+        browser.sees("dialog", "10 of 10.5 would close");
+    }
+
+    @Test
     void enterAloneNeverClosesAtAnyPrice() throws Exception {
         open(1, "C1", "0.40 50, 0.02 1000", "", "alder 100");
 

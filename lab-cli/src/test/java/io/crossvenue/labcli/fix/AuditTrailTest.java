@@ -3,12 +3,15 @@ package io.crossvenue.labcli.fix;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.crossvenue.config.Keys;
 import io.crossvenue.labcli.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -86,6 +89,26 @@ class AuditTrailTest {
         CLUSTER.kill(0);
         CLUSTER.restart(0);
         awaitLine("\"gap\"");
+    }
+
+    @Test
+    void anAccountThatLooksLikeJsonStaysText() throws Exception {
+        String account = "é\\\"},\"trader\":\"T9";
+        Map<String, Object> order = new HashMap<>(Map.of("clientOrderId", "odd-name", "account", account));
+        order.putAll(Map.of("contract", "C0", "side", "buy", "size", 5, "limit", "0.2", "timeInForce", "ioc"));
+
+        CLUSTER.call(0, "POST", "/v1/orders", CLUSTER.key(2), order);
+
+        awaitLine("odd-name", "\"status\":201");
+        String kept = lines().stream()
+                .filter(line -> line.contains("odd-name"))
+                .findFirst()
+                .orElseThrow();
+        ObjectMapper json = new ObjectMapper();
+        JsonNode entry = json.readTree(kept);
+        assertThat(entry.path("trader").asText()).isEqualTo("T2");
+        assertThat(json.readTree(entry.path("terms").asText()).path("account").asText())
+                .isEqualTo(account);
     }
 
     private static void awaitLine(String... parts) throws Exception {

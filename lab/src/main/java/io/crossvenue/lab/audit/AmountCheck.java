@@ -1,6 +1,11 @@
 package io.crossvenue.lab.audit;
 
-/** Checks an order in dollars against the venues' fills. A bust frees nothing, so every fill counts as it was made. */
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** Checks an order in dollars against the venues' fills. A bust or a lower price frees nothing, so every fill counts as it was made. */
 final class AmountCheck {
     private AmountCheck() {}
 
@@ -11,7 +16,7 @@ final class AmountCheck {
         submit.size = parent.filled() + (ending != null && ending.status.equals("filled") ? 0 : Math.max(1, rest));
     }
 
-    static void check(Parent parent, Line submit, Violations violations) {
+    static void check(Parent parent, Line submit, long slackMicros, Violations violations) {
         long spent = spent(parent);
         String figures = parent.id + " spent " + Line.dollars(spent) + " of " + Line.dollars(submit.amount);
         Line ending = parent.ending();
@@ -20,15 +25,26 @@ final class AmountCheck {
         } else if (ending != null
                 && ending.status.equals("filled")
                 && !parent.settledByHand()
-                && parent.corrections().stream().allMatch(correction -> correction.sizeChange < 0)
-                && (spent == 0 || submit.amount - spent >= submit.price)) {
+                && (spent == 0 || submit.amount - mostSpent(parent, ending.t + slackMicros) >= submit.price)) {
             violations.add("final-status", figures + " and is filled, though the rest buys a contract at its limit");
         }
     }
 
     private static long spent(Parent parent) {
-        return parent.fills().stream()
-                .mapToLong(fill -> Line.times(fill.price, fill.size) + fill.fee)
-                .sum();
+        return parent.fills().stream().mapToLong(AmountCheck::cost).sum();
+    }
+
+    /** A router may have heard of any of the corrections that were made by then, so each fill counts at its dearest. */
+    private static long mostSpent(Parent parent, long t) {
+        Map<List<String>, Long> dearest = new HashMap<>();
+        Stream.concat(
+                        parent.fills().stream(),
+                        parent.corrections().stream().filter(line -> line.sizeChange == 0 && line.t <= t))
+                .forEach(trade -> dearest.merge(List.of(trade.id, trade.key), cost(trade), Math::max));
+        return dearest.values().stream().mapToLong(cost -> cost).sum();
+    }
+
+    private static long cost(Line trade) {
+        return Line.times(trade.price, trade.size) + trade.fee;
     }
 }

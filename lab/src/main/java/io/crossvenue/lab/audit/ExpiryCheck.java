@@ -74,15 +74,23 @@ final class ExpiryCheck {
         // Once the venue has read a child, nothing can overtake it.
         Spans unexplained =
                 Spans.of(end, filledAt).without(venue.away).without(Spans.of(child.order.t, child.arrivedAt()));
+        Spans lost = outages.ordersHeld(submit, child.order.venue);
         if (atRest) {
-            unexplained = unexplained.without(cancelsOnTheirWay(parent, child, venue));
+            // A cancel leaves only once it has committed.
+            unexplained = unexplained
+                    .without(outages.commitsHeld(submit))
+                    .without(lost)
+                    .without(cancelsOnTheirWay(parent, child, venue));
             if (venue.lacksFinality(run) && cancelOvertook(parent, child)) {
                 // There the cancel is repeated with each query.
                 unexplained = unexplained.without(venue.shortOfQueries);
             }
         } else if (leftInTime(submit, child)) {
             Spans held = outages.complete() ? outages.heldUp(child.order.venue) : Spans.of(end, end + REAL_TRIP_MICROS);
-            unexplained = unexplained.without(held);
+            unexplained = unexplained
+                    .without(held)
+                    .without(outages.wireStalled(submit))
+                    .without(lost);
         }
         Spans neglected = atRest ? Spans.of(end, Math.min(filledAt, firstCancelAt(parent, child))) : unexplained;
         if (unexplained.length() > 0 || neglected.length() > 0) {

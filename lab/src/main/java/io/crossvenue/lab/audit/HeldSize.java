@@ -99,12 +99,16 @@ final class HeldSize {
                 && !submit.reduceOnly;
     }
 
-    /** An order that is cancelled or out of time holds nothing, though it stays open while a child is unanswered. */
+    /**
+     * An order that is cancelled or out of time holds nothing, though it stays open while a child is unanswered. But
+     * a child that it had planned keeps its claim while its commit waits.
+     */
     private boolean hasStopped(Holder holder, long t) {
         Line submit = holder.submit;
         long stopsAt = Math.min(submit.tradesUntil(), submit.cancelAt == Line.NEVER ? Spans.FOR_EVER : submit.cancelAt);
         Spans life = Spans.of(submit.t, t);
-        return stopsAt < t - STOPS_WITHIN_MICROS - 2 * run.outages.jitterMicros()
+        Spans since = Spans.of(stopsAt, t).without(run.outages.commitsHeld(submit));
+        return since.length() > STOPS_WITHIN_MICROS + 2 * run.outages.jitterMicros()
                 && run.outages.faultless(submit, life) == life.length()
                 && holder.parent.children.stream().noneMatch(child -> child.sentAt() > t);
     }

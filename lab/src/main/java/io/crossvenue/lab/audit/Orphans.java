@@ -12,9 +12,11 @@ import java.util.Map;
 final class Orphans {
     private final List<Line> unknown = new ArrayList<>();
     private final IdentityHashMap<Line, Parent> explained = new IdentityHashMap<>();
+    private final Audit.Options options;
     private final Violations violations;
 
-    Orphans(Violations violations) {
+    Orphans(Audit.Options options, Violations violations) {
+        this.options = options;
         this.violations = violations;
     }
 
@@ -49,12 +51,12 @@ final class Orphans {
         return false;
     }
 
-    private static boolean fits(Parent orphan, Line submit) {
+    private boolean fits(Parent orphan, Line submit) {
         if (!orphan.children.isEmpty() && !orphan.children.get(0).order.contract.equals(submit.contract)) {
             return false;
         }
         Violations wouldBe = new Violations();
-        Promises.keepsToItsTerms(orphan, submit, wouldBe);
+        Promises.keepsToItsTerms(orphan, submit, options, wouldBe);
         return wouldBe.list().isEmpty();
     }
 }

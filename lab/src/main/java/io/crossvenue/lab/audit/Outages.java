@@ -34,6 +34,8 @@ final class Outages {
     private final Map<List<String>, Set<Long>> secondsServed = new HashMap<>();
     private final Map<String, Spans> acknowledging = new HashMap<>();
     private final Map<String, Spans> heldUp = new HashMap<>();
+    private final Map<List<String>, Spans> ordersHeld = new HashMap<>();
+    private final Map<String, Spans> commitsHeld = new HashMap<>();
     /** By shard and venue: when each lost packet of the feed was sent, by when it arrived. */
     private final Map<List<String>, NavigableMap<Long, Long>> feedsHeld = new HashMap<>();
 
@@ -62,6 +64,9 @@ final class Outages {
             case "heldUp" -> of(heldUp, fields.text("venue")).add(fields.whole("from", 0), t + jitterMicros);
             case "wireStalled" ->
                 of(wireStalls, fields.textOrEmpty("shard")).add(fields.whole("from", 0), t + jitterMicros);
+            case "ordersHeld" -> of(ordersHeld, routeOf(fields)).add(fields.whole("from", 0), t + jitterMicros);
+            case "commitsHeld" ->
+                of(commitsHeld, fields.textOrEmpty("shard")).add(fields.whole("from", 0), t + jitterMicros);
             case "feedHeld" -> addLostPacket(fields, t);
             case "stranded" -> of(stranded, fields.text("trader")).add(fields.whole("from", 0), t);
             case "stored" -> storedAt.merge(fields.text("orderId"), t, Math::min);
@@ -103,7 +108,7 @@ final class Outages {
         return complete
                 ? withRightClocks(submit, time)
                         .without(failovers)
-                        .without(of(wireStalls, submit.shard))
+                        .without(wireStalled(submit))
                         .without(of(withoutMajority, submit.shard))
                         .length()
                 : 0;
@@ -133,9 +138,36 @@ final class Outages {
         return mostWereSlow.meets(from, until) && of(slowClocks, submit.shard).meets(from, until);
     }
 
-    /** When a pause, a cut link or a lost packet could keep a child that had left from reaching the venue. */
+    /** When a pause or a cut link could come between some router and the venue. */
     Spans heldUp(String venue) {
         return of(heldUp, venue);
+    }
+
+    Spans wireStalled(Line submit) {
+        return of(wireStalls, submit.shard);
+    }
+
+    /** When what the order's shard had sent the venue waited for a lost packet. */
+    Spans ordersHeld(Line submit, String venue) {
+        return of(ordersHeld, List.of(submit.shard, venue));
+    }
+
+    /** When lost packets kept the order's shard from committing. */
+    Spans commitsHeld(Line submit) {
+        return of(commitsHeld, submit.shard);
+    }
+
+    /** When the order's shard was waiting for the venue's feed, as far as that meets this time. */
+    Spans feedHeld(Line submit, String venue, long from, long until) {
+        Spans held = new Spans();
+        feedsHeld
+                .getOrDefault(List.of(submit.shard, venue), Collections.emptyNavigableMap())
+                .tailMap(from, false)
+                .entrySet()
+                .stream()
+                .takeWhile(wait -> wait.getValue() < until)
+                .forEach(wait -> held.add(wait.getValue(), wait.getKey()));
+        return held;
     }
 
     /** At the submit, the order's shard had what the venue's feed had sent before this time. A lost packet held up the rest. */
@@ -170,11 +202,14 @@ final class Outages {
 
     /** They come in the order of their sending. One that arrives no later than an earlier one holds up nothing more. */
     private void addLostPacket(LineFields fields, long arrivedAt) {
-        NavigableMap<Long, Long> held = feedsHeld.computeIfAbsent(
-                List.of(fields.textOrEmpty("shard"), fields.text("venue")), first -> new TreeMap<>());
+        NavigableMap<Long, Long> held = feedsHeld.computeIfAbsent(routeOf(fields), first -> new TreeMap<>());
         if (held.ceilingKey(arrivedAt) == null) {
             held.put(arrivedAt, fields.whole("from", 0));
         }
+    }
+
+    private static List<String> routeOf(LineFields fields) {
+        return List.of(fields.textOrEmpty("shard"), fields.text("venue"));
     }
 
     private static void addSpan(Map<String, Spans> byShard, LineFields fields) {

@@ -27,6 +27,7 @@ final class PriceExcuses {
     private final OwnOffers own;
     private final HeldSize held;
     private final FailedClaims claims;
+    private final HeldMessages messages;
     private final Timelines<Side, Take> taken = new Timelines<>();
 
     private record Take(long submittedAt, long sentAt, long size) {}
@@ -37,6 +38,7 @@ final class PriceExcuses {
         own = new OwnOffers(run, prices);
         held = new HeldSize(run, prices, this::freeToHold);
         claims = new FailedClaims(run);
+        messages = new HeldMessages(run);
     }
 
     void add(Parent parent) {
@@ -47,6 +49,7 @@ final class PriceExcuses {
         }
         if (submit != null) {
             held.add(parent, submit);
+            messages.add(parent, submit);
         }
     }
 
@@ -149,6 +152,7 @@ final class PriceExcuses {
     private long betteredAfterAWait(Miss miss, long t) {
         long lastDearerAt = dearerSentAt(miss).max().orElse(t);
         long awaited = run.venue(miss.side().venue()).silent.meets(t, t + 1)
+                        || messages.seemedSilent(miss.submit(), miss.side().venue(), t)
                         || own.justJoined(miss, t)
                         || besideAnUnsentChild(miss, t)
                 ? Long.MAX_VALUE

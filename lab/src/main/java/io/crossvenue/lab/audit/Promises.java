@@ -32,16 +32,16 @@ final class Promises {
         if (submit == null) {
             return;
         }
-        keepsToItsTerms(parent, submit, violations);
+        keepsToItsTerms(parent, submit, options, violations);
         Line ending = parent.ending();
         if (ending != null) {
             endsTruly(parent, submit, ending);
         }
     }
 
-    static void keepsToItsTerms(Parent parent, Line submit, Violations violations) {
+    static void keepsToItsTerms(Parent parent, Line submit, Audit.Options options, Violations violations) {
         if (submit.amount != 0) {
-            AmountCheck.check(parent, submit, violations);
+            AmountCheck.check(parent, submit, options.clockSlackMicros(), violations);
         } else if (parent.filled() > submit.size) {
             List<String> parts = parent.children.stream()
                     .filter(child -> child.filled > 0)

@@ -160,15 +160,19 @@ final class ReleaseCheck {
             long lag = facts.feedLagMicros()
                     + SEEN_WITHIN_MICROS
                     + (run.outages.complete() ? run.outages.jitterMicros() : STALL_MICROS);
+            Spans held = run.outages.feedHeld(submit, venue, from - lag, until);
             Spans shortOfIt = run.bestPrices
                     .othersBest(
                             new Side(venue, submit.contract, !submit.buy),
-                            from - lag,
+                            Math.min(from, held.start()) - lag,
                             until,
                             price -> submit.buy ? price < submit.stopPrice : price > submit.stopPrice)
                     .without(facts.unsteady)
                     .without(run.outages.heldUp(venue));
-            possible = possible.without(shortOfIt.begunLater(lag));
+            // While a feed is held, its router goes by any price that it had seen, and it then reads all that it
+            // missed.
+            Spans stale = held.fromFirstGapIn(shortOfIt.begunLater(lag));
+            possible = possible.without(shortOfIt.without(stale).begunLater(lag));
         }
         if (from < until && possible.length() == 0) {
             violations.add(

@@ -50,6 +50,30 @@ public final class Spans {
         return later;
     }
 
+    /** Each span from its first moment that is not in the other. */
+    Spans fromFirstGapIn(Spans other) {
+        Spans rest = new Spans();
+        ends.forEach((from, until) -> rest.add(of(from, until).without(other).start(), until));
+        return rest;
+    }
+
+    /** It is {@link #FOR_EVER} if this is empty. */
+    long start() {
+        return ends.isEmpty() ? FOR_EVER : ends.firstKey();
+    }
+
+    /** It is 0 if this is empty. */
+    long end() {
+        return ends.isEmpty() ? 0 : ends.lastEntry().getValue();
+    }
+
+    /** The whole of each span that has a part between those times. */
+    Spans meeting(long from, long until) {
+        Spans whole = new Spans();
+        around(from, until).forEach((start, end) -> whole.add(start, end > from ? end : start));
+        return whole;
+    }
+
     /** How much time is in both. */
     long shared(Spans other) {
         return length() - without(other).length();

@@ -17,9 +17,9 @@ final class VenueFacts {
     private static final long SECOND_MICROS = 1_000_000;
 
     /** A router sends no children to a venue that has ignored this many messages for this long. */
-    private static final int SILENCE_MESSAGES = 20;
+    static final int SILENCE_MESSAGES = 20;
 
-    private static final long SILENCE_MICROS = 100_000;
+    static final long SILENCE_MICROS = 100_000;
 
     /** When it took no orders or cancels, or had only just begun to again. */
     final Spans away = new Spans();

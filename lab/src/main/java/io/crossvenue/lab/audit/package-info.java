@@ -30,7 +30,8 @@
  *       judged once the simulator has left a shard with a wrong clock and no majority of right ones.
  *   <li><b>{@code stop-early}:</b> A stop sent a child, although since its submit some venue had always shown another
  *       firm's price that was short of it. A price counts as it does for the best price, below. On real processes it
- *       must have stood for 2 s more.
+ *       must have stood for 2 s more. While a lost packet or a stalled thread holds up a shard's feed, that shard may go by
+ *       the price that it last saw.
  *   <li><b>{@code price-passed-over}:</b> An {@code ioc} order paid more, or filled less, while a better price stood on
  *       a venue that it never tried.
  *   <li><b>{@code correction-missed}, {@code correction-invented}:</b> A trader had not heard of a correction after 10
@@ -68,8 +69,10 @@
  *   <li>In the simulator, a shard with no majority, or with a slow clock and no majority of right ones, explains that
  *       time and 3 s more.
  *   <li>In the simulator, a stall of a leader's wire thread explains its own length, for that shard.
- *   <li>In the simulator, a router that was paused, stalled or cut off from the venue explains the late arrival, in that
- *       time, of a child that left before the expiry. So does a lost packet on its way there.
+ *   <li>In the simulator, a router that was paused or cut off from the venue explains the late arrival, in that time, of
+ *       a child that left before the expiry. So does a lost packet on the shard's way there.
+ *   <li>In the simulator, lost packets explain a resting child's late fill for as long as they kept its shard from a
+ *       majority, or from the venue.
  *   <li>In the simulator, a trader whose router was shut out while no other could be ready explains that time, but only
  *       from when the order was seen in an archive.
  * </ul>
@@ -95,11 +98,12 @@
  *   <li>What another order took, or had a child out for whose claim had not lapsed.
  *   <li>What earlier orders that could take the price had yet to send anywhere, since they may have held it, less any
  *       cheaper size that was surely theirs to hold. An order that ends short must have waited for that size until its
- *       time was up.
+ *       time was up. An order that has been stopped may still hold size while lost packets hold up its shard's commits.
  *   <li>What stood behind one of the desk's orders. All the size that has left the level since that order joined may
  *       have been in front of it.
  *   <li>What the order filled as cheaply after it had waited there for a colleague, a standing claim, a feed or a
- *       silent venue, or after a first round so late that one of its children could no longer enter there.
+ *       silent venue, or after a first round so late that one of its children could no longer enter there. A venue also
+ *       counts as silent once 20 of the shard's messages have waited 100 ms for a lost packet.
  * </ul>
  *
  * <p>If the feed to the shard's leader was waiting for a lost packet at the submit, the price must also have stood from

@@ -28,6 +28,7 @@ public record Jvms(String mainClass, List<String> routerOptions, List<String> ot
 
     private static final int SHARE_MIN = 4;
     private static final String SMALL_HEAP = "-Xmx(?!([2-9]|[1-9][0-9]+)[gG]$).*";
+    private static final String LARGE_HEAP = "-Xmx([4-9]|[1-9][0-9]+)[gG]";
     private static final String COLLECTOR = "-XX:\\+Use\\w+GC";
 
     public static Jvms frugal(String mainClass) {
@@ -68,6 +69,9 @@ public record Jvms(String mainClass, List<String> routerOptions, List<String> ot
                 .flatMap(name -> Packaged.text("jvm/" + name + ".options").lines())
                 .filter(line -> line.startsWith("-"))
                 .forEach(command::add);
+        if (options.stream().noneMatch(option -> option.matches(LARGE_HEAP))) {
+            command.removeIf(option -> option.startsWith("-XX:G1MixedGCCountTarget"));
+        }
         // Native libraries are unpacked there, and a killed process cannot clear them away.
         command.add("-Djava.io.tmpdir=" + scratch);
         for (String option : options) {

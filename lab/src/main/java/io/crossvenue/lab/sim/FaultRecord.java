@@ -2,11 +2,8 @@ package io.crossvenue.lab.sim;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.crossvenue.adapter.VenueAddress;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Stop;
-import io.crossvenue.platform.Address;
-import io.crossvenue.router.RouterSettings;
 import io.crossvenue.virtual.Conditions;
 import io.crossvenue.virtual.Delay;
 import io.crossvenue.virtual.Machine;
@@ -36,11 +33,9 @@ import java.util.stream.Stream;
  *       and linked, leaving out a router in its {@link Displacement}; or it had a slow clock, and no majority of right ones.
  *   <li>{@code mostWereSlow}: by now, as many clocks have been slow as make a shard's majority.
  *   <li>{@code clocksInDoubt}: for the first time, a shard has a wrong clock, and no majority of right ones.
- *   <li>{@code heldUp}: {@code venue, from}. Until now, some router was paused, stalled or cut off from the venue, or
- *       its orders for the venue waited for a lost packet.
+ *   <li>{@code heldUp}: {@code venue, from}. Until now, some router was paused, or cut off from the venue.
  *   <li>{@code venueStalled}: {@code venue, from}. Until now, the venue's process stood still, which its own record cannot show.
- *   <li>{@code wireStalled}: {@code shard, from}. Until now, the wire thread of the shard's leader stood still.
- *   <li>{@code feedHeld}: {@code venue, shard, from}. Until now, the venue's feed to the shard's leader waited for a lost packet.
+ *   <li>{@code wireStalled}, {@code ordersHeld}, {@code feedHeld}, {@code commitsHeld}: see {@link Holdups}.
  *   <li>{@code stranded}: {@code trader, from}. Until now, the trader was on a router in its {@link Displacement}, and some
  *       shard had no majority, so that no other router was ready.
  *   <li>{@code stored}: {@code orderId}. An order of a trader who was once stranded first reached an archive.
@@ -51,6 +46,8 @@ import java.util.stream.Stream;
 final class FaultRecord {
     private static final long LOOK_EVERY_MICROS = 2_000;
     private static final long RECOVERY_MICROS = 1_000_000;
+
+    final Holdups holdups;
 
     private final World world;
     private final SimCluster cluster;
@@ -85,7 +82,8 @@ final class FaultRecord {
                 .mapToLong(FaultRecord::longestNs)
                 .sum();
         line("start", world.wallMicros()).put("jitterMicros", jitterNs / 1_000);
-        world.onLoss(this::packetLost);
+        holdups = new Holdups(world, cluster, this::line);
+        world.onLoss(holdups::packetLost);
     }
 
     /** Call it after every event. */
@@ -141,15 +139,6 @@ final class FaultRecord {
         line("venueStalled", now + forNs / 1_000).put("venue", venue).put("from", now);
     }
 
-    void wireStalls(int shard, long forNs) {
-        long now = world.wallMicros();
-        long until = now + forNs / 1_000;
-        line("wireStalled", until).put("shard", Integer.toString(shard)).put("from", now);
-        for (String venue : cluster.venues.machinesByName().keySet()) {
-            line("heldUp", until).put("venue", venue).put("from", now);
-        }
-    }
-
     void traderDialled(String trader, SimRouter router) {
         routersByTrader.put(trader, router);
     }
@@ -183,25 +172,6 @@ final class FaultRecord {
     void writeTo(Path file) throws IOException {
         List.copyOf(spellsSince.keySet()).forEach(spell -> follow(spell, false));
         Files.write(file, lines.stream().map(ObjectNode::toString).toList());
-    }
-
-    private void packetLost(Address server, Machine receiver, long heldNs) {
-        long now = world.wallMicros();
-        long until = now + heldNs / 1_000;
-        for (RouterSettings.VenueEndpoint endpoint : cluster.venues.endpoints()) {
-            VenueAddress venue = endpoint.address();
-            if (server.equals(venue.orders())
-                    && receiver == cluster.venues.process(venue.name()).machine()) {
-                line("heldUp", until).put("venue", venue.name()).put("from", now);
-            } else if (server.equals(venue.feed())) {
-                IntStream.range(0, cluster.shards())
-                        .filter(shard -> cluster.leader(shard).machine() == receiver)
-                        .forEach(shard -> line("feedHeld", until)
-                                .put("venue", venue.name())
-                                .put("shard", Integer.toString(shard))
-                                .put("from", now));
-            }
-        }
     }
 
     private List<Object> state() {

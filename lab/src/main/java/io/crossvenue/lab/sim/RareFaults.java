@@ -222,9 +222,13 @@ final class RareFaults {
                                 cluster.cut(leader.machine(), venue), cluster.cut(venue, leader.machine()))));
     }
 
-    /** A short pause lets the burst pile up, and a long one ages the part of it that is then queued. */
+    /**
+     * A short pause lets the burst pile up, and a long one ages the part of it that is then queued. A count of tasks seldom
+     * meets the queue, so in a third of these seeds the long pause waits until the shard's thread has put work off.
+     */
     private void stall() {
-        SimRouter leader = cluster.leader(cluster.shardOf(Scenario.contractName(0)));
+        int shard = cluster.shardOf(Scenario.contractName(0));
+        SimRouter leader = cluster.leader(shard);
         Incarnation running = leader.running();
         if (running == null) {
             return;
@@ -232,9 +236,13 @@ final class RareFaults {
         tell(Upheaval.STALL_IN_A_BURST, leader.machine().name());
         Runnable resume = leader.pause();
         world.schedule(50 * MILLIS, () -> {
+            int tasks = random.nextInt(300);
+            boolean aimed = Streams.of(setup.scenario().seed(), "queue").nextInt(3) == 0;
+            long byNs = world.nowNs() + (aimed ? 50 * MILLIS : 0);
             running.host.atStep(
-                    (step, other) -> step == Step.TASK,
-                    random.nextInt(300),
+                    (step, other) ->
+                            step == Step.TASK && (world.nowNs() >= byNs || running.host.hasWorkLeft("shard-" + shard)),
+                    aimed ? 0 : tasks,
                     () -> running.host.pauseFor(Duration.ofMillis(1_100)));
             resume.run();
         });
@@ -251,7 +259,7 @@ final class RareFaults {
                 if (running != null) {
                     tell(Upheaval.WIRE_STALLED, leader.machine() + " for " + forNs / MILLIS + " ms");
                     running.host.stall("wire-" + shard, Duration.ofNanos(forNs));
-                    faults.wireStalls(shard, forNs);
+                    faults.holdups.wireStalls(running.host, shard, forNs);
                 }
             });
         }

@@ -42,6 +42,22 @@ class BrokerChecksTest {
         assertThat(kinds(run)).contains("final-status");
     }
 
+    /** The fill leaves 0.60, and a contract at the limit costs 0.53. The order ends at 105 ms. */
+    @ParameterizedTest
+    @CsvSource({"104, 0.51, false", "104, 0.505, true", "104, 0.49, true", "2000, 0.51, true"})
+    void aCorrectedPriceExcusesOnlyWhatItHadAddedBeforeTheEnd(long ms, String price, boolean caught) {
+        RunRecords run = RunRecords.oneGoodOrder()
+                .submit(100, "D", 10, "'timeInForce':'ioc','amount':'5.70'")
+                .ack(101, "D", "D")
+                .child(102, "alder", "D-1", 10)
+                .fill(103, "alder", "D-1", 10, "0.50", "0.10")
+                .done(103, "alder", "D-1", "filled")
+                .report(105, "D", "filled", 10)
+                .venue(ms, "alder", "correct", "D-1", "'execId':'e103','size':10,'fee':'0.10','price':'" + price + "'");
+
+        assertThat(kinds(run).contains("final-status")).isEqualTo(caught);
+    }
+
     @ParameterizedTest
     @CsvSource({"bob, b/bob, ''", "ann, b/ann, self-trade", "'', '', self-trade", "bob, b/eve, wrong-account"})
     void onlyDifferentCustomersTradeWithEachOther(String seller, String told, String kind) {

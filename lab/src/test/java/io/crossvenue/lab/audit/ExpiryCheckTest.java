@@ -52,6 +52,12 @@ class ExpiryCheckTest {
                                 .simulated()
                                 .fault(900, "slowClocks", "'shard':0,'from':0")),
                 named("with no cancel, long after slow clocks were put right", sentBySlowClocks(6_000)),
+                named("on arrival, while another shard's wire was stalled", wireStalled(1)),
+                named("at rest, after commits had gone on", cancelHeld("commitsHeld", 0, 1_200)),
+                named("at rest, while another shard could not commit", cancelHeld("commitsHeld", 1, 1_400)),
+                named("at rest, after a lost packet had been sent again", cancelHeld("ordersHeld", 0, 1_200)),
+                named("on arrival, while another shard's orders were held", ordersHeld("birch", 1)),
+                named("on arrival, while another venue's orders were held", ordersHeld("alder", 0)),
                 named("on arrival, having left late from a router that was paused", heldUp(2_999)),
                 named(
                         "on arrival, at a time of leaving that is unknown",
@@ -124,6 +130,10 @@ class ExpiryCheckTest {
                 named(
                         "the venue held it, and keeps no deadline",
                         takes(22, 3_000).simulated().terms("birch", "ordered", "seconds")),
+                named("a lost packet held it", ordersHeld("birch", 0)),
+                named("a stalled wire held it", wireStalled(0)),
+                named("lost packets held its cancel's commit", cancelHeld("commitsHeld", 0, 1_400)),
+                named("a lost packet held its cancel", cancelHeld("ordersHeld", 0, 1_400)),
                 named("a cut link held it", heldUp(22)));
     }
 
@@ -155,10 +165,28 @@ class ExpiryCheckTest {
     }
 
     private static RunRecords heldUp(long sentMs) {
+        return arrivesLate(sentMs).fault(3_000, "heldUp", "'venue':'birch','from':10000");
+    }
+
+    private static RunRecords ordersHeld(String venue, int shard) {
+        return arrivesLate(22)
+                .fault(3_000, "ordersHeld", "'venue':'%s','shard':%d,'from':10000".formatted(venue, shard));
+    }
+
+    private static RunRecords wireStalled(int shard) {
+        return arrivesLate(22).fault(3_000, "wireStalled", "'shard':%d,'from':10000".formatted(shard));
+    }
+
+    private static RunRecords cancelHeld(String event, int shard, long untilMs) {
+        return rests(1_300)
+                .simulated()
+                .fault(untilMs, event, "'venue':'birch','shard':%d,'from':800000".formatted(shard));
+    }
+
+    private static RunRecords arrivesLate(long sentMs) {
         String terms = "'contract':'C0','side':'buy','size':5,'price':'0.50','timeInForce':'ioc','sent':";
         return filled(submitted().venue(3_000, "birch", "order", "L-1", terms + sentMs * 1_000), 3_001)
-                .simulated()
-                .fault(3_000, "heldUp", "'venue':'birch','from':10000");
+                .simulated();
     }
 
     private static RunRecords overtaken(String finality) {

@@ -7,9 +7,11 @@ import static org.junit.jupiter.api.Named.named;
 import java.nio.file.Path;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Named;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Order L buys 100 at up to 0.53, from 5 s to 5.01 s. Birch shows an offer with a fee of a cent. */
 class PriceCheckTest {
@@ -53,6 +55,12 @@ class PriceCheckTest {
                 named("a later order took the offer afterwards", colleagueTakes(100, 5_020, 5_023)),
                 named("an earlier order came for only part of what a later one took", snatched(60, 5_008)),
                 named("birch had ignored too little to be waited for", birchIgnores(19, "0.50")),
+                named("a cancelled order had had time to let go", commitsHeld(0, 4_950)),
+                named("the same, while another shard could not commit", commitsHeld(1, 4_850)),
+                named("too little had waited behind a lost packet", ordersHeld(19, 0, 4_850, "0.50")),
+                named("they had waited too short a time", ordersHeld(20, 0, 4_920, "0.50")),
+                named("another shard's had waited", ordersHeld(20, 1, 4_850, "0.50")),
+                named("a share did worse while they waited", ordersHeld(20, 0, 4_850, "0.52")),
                 named("a share did worse while birch was silent", birchIgnores(20, "0.52")),
                 named(
                         "the feed had long shown the colleague that a share waited beside",
@@ -111,6 +119,7 @@ class PriceCheckTest {
                 named("a far venue could have ruled its lost child out in time", losesChildFarAway("deadline", 499)),
                 named("a far ordered venue needed one round trip for that", losesChildFarAway("ordered", 998)),
                 named("a query could have settled its vague reject in time", rejected("unavailable", 900)),
+                named("its vague reject waited while alder had queries to spare", queryWaits(500)),
                 named("its child's reject needed no query", rejected("refused", 1_500)),
                 named("its lost child was for a worse price", losesChild("0.52", 100, 1_500)),
                 named("its lost child was for only part of it", losesChild("0.50", 99, 1_500)),
@@ -215,6 +224,8 @@ class PriceCheckTest {
                         colleagueRests(offer(pays("0.52"), "0.50", 4_000, 6_000), "0.50", 4_000)
                                 .venue(4_000, "birch", "withheld", "M-1", "")),
                 named("it paid what its trader allowed for speed", offer(paysForSpeed("0.01"), "0.50", 4_000, 6_000)),
+                named("a cancelled order's claim awaited its commit", commitsHeld(0, 4_850)),
+                named("a share waited while a lost packet hid birch", ordersHeld(20, 0, 4_850, "0.50")),
                 named("a share waited while birch was silent, and then did better", birchIgnores(20, "0.50")),
                 named("a share waited for the feed to show a new colleague", waitsBesideAColleague(4_950, "0.50")),
                 named("an earlier order held the offer to take it in bites", heldForBites()),
@@ -257,6 +268,32 @@ class PriceCheckTest {
     @MethodSource("explained")
     void aChoiceThatTheMarketOrAFaultExplainsPasses(RunRecords records) {
         assertThat(records.kinds(folder, Audit.Options.STRICT)).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the audit takes a query to be possible at once, whatever its venue's limit",
+            withExceptions = AssertionError.class)
+    void soDoesAnOrderWhoseQueryWaitedForItsVenuesLimit() {
+        assertThat(queryWaits(66).kinds(folder, Audit.Options.STRICT)).isEmpty();
+    }
+
+    /** Alder takes 15 queries a second. Others come this far apart, and the order's own comes after its time is up. */
+    private static RunRecords queryWaits(long apartMs) {
+        RunRecords records = offer(submitted(IOC + ",'workForMs':400"), "0.50", 4_000, 7_000)
+                .line("venues/alder.jsonl", 0, "state", terms("deadline", 10) + ",'limitPerSec':15");
+        long ms = 3_000;
+        for (; ms < 5_002; ms += apartMs) {
+            records.venue(ms, "alder", "query", "other" + ms, "");
+        }
+        records.venue(5_002, "alder", "order", "L-1", TAKER + ",'size':100")
+                .venue(5_003, "alder", "done", "L-1", "'status':'rejected','reason':'unavailable'");
+        for (; ms < 5_450; ms += apartMs) {
+            records.venue(ms, "alder", "query", "other" + ms, "");
+        }
+        return records.venue(ms, "alder", "query", "L-1", "")
+                .venue(ms + 1, "alder", "answered", "L-1", "")
+                .report(ms + 2, "L", "cancelled", 0);
     }
 
     private static RunRecords breaches(RunRecords records) {
@@ -683,6 +720,25 @@ class PriceCheckTest {
             records.venue(4_800 + i, "birch", "query", "list" + i, "");
         }
         return records.venue(5_100, "birch", "answered", "N-1", "");
+    }
+
+    /** Order N could take the offer, and is cancelled at 4.8 s. No child of its reaches a venue. */
+    private static RunRecords commitsHeld(int shard, long fromMs) {
+        return offer(pays("0.52"), "0.50", 4_000, 6_000)
+                .submit(4_700, "N", 100, "'timeInForce':'gtc'")
+                .ack(4_701, "N", "N")
+                .client(4_800, "cancel", "'key':'N'")
+                .report(5_020, "N", "cancelled", 0)
+                .fault(5_001, "commitsHeld", "'shard':%d,'from':%d".formatted(shard, fromMs * 1_000));
+    }
+
+    private static RunRecords ordersHeld(int messages, int shard, long fromMs, String secondPrice) {
+        RunRecords records = secondRound(pays("0.52", 50), secondPrice)
+                .fault(5_050, "ordersHeld", "'venue':'birch','shard':%d,'from':%d".formatted(shard, fromMs * 1_000));
+        for (int i = 0; i < messages; i++) {
+            records.venue(5_050, "birch", "query", "K-" + (i + 2), "");
+        }
+        return records;
     }
 
     /** Order N rests on cedar, whose round trip is 100 ms. Its cancel loses to a fill. */

@@ -74,6 +74,25 @@ class ReleaseCheckTest {
         assertThat(kinds(run)).isEqualTo(broken ? List.of("stop-early") : List.of());
     }
 
+    /** The offer is past the stop until that time, and then short of it. The submit is at 1 s. */
+    @ParameterizedTest
+    @CsvSource({
+        "feedHeld, 0, 700, false",
+        "feedHeld, 0, 300, true",
+        "feedHeld, 1, 700, true",
+        "ordersHeld, 0, 700, true",
+        "wireStalled, 0, 700, true"
+    })
+    void aHeldFeedExcusesAStopOnlyByAPriceThatItsShardHadSeen(String event, int shard, long pastMs, boolean broken) {
+        RunRecords run = order("'stopPrice':'0.52'")
+                .child(2_001, "alder", "W-1", 100)
+                .fault(2_000, event, "'venue':'alder','shard':%d,'from':600000".formatted(shard));
+        offer(run, "alder", 0, pastMs, "0.52", 10);
+        offer(run, "alder", pastMs, 6_000, "0.50", 10);
+
+        assertThat(kinds(run)).isEqualTo(broken ? List.of("stop-early") : List.of());
+    }
+
     private static RunRecords order(String terms) {
         return RunRecords.oneGoodOrder()
                 .simulated()

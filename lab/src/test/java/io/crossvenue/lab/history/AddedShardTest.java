@@ -23,6 +23,7 @@ import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.Stop;
+import io.crossvenue.platform.LinkQuality;
 import io.crossvenue.replication.Placement;
 import io.crossvenue.replication.placement.PlacementPlanner;
 import io.crossvenue.router.ArchiveOptions;
@@ -31,6 +32,7 @@ import io.crossvenue.router.call.Timing;
 import io.crossvenue.router.front.Cursor;
 import io.crossvenue.router.front.Front;
 import io.crossvenue.router.node.Router;
+import io.crossvenue.venue.config.Faults;
 import io.crossvenue.venue.config.SettingsChange;
 import io.crossvenue.venue.config.VenueEvent;
 import io.crossvenue.venue.config.VenueSettings;
@@ -353,6 +355,125 @@ class AddedShardTest {
         assertNoRepeatOnShard0();
     }
 
+    /** The file may have been lowered to match, as if no shard had ever been added. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aVenueWithNoSessionToSpareIsSearchedOnShard0sOwn(boolean fileSaysSo) {
+        start(1, 3);
+        IntStream.range(0, 3).forEach(each -> routers.addShard(false));
+        tradeOnAnAddedShard();
+        routers.nodes.forEach(node -> node.machine.powerOff());
+        routers.nodes.forEach(node -> node.file.sessions = fileSaysSo ? 1 : null);
+        allowSessions(1);
+
+        restoreInitsFolders();
+
+        routers.await(() -> routers.count(RouterEvent.FORGOTTEN_SHARD_FOUND) > 0);
+        allowSessions(5);
+        awaitOpen();
+        assertNoRepeatOnShard0();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void aDeskWithNoSessionToSpareStartsByItself(int shards) {
+        start(shards, 3);
+        routers.nodes.forEach(node -> node.machine.powerOff());
+        allowSessions(shards);
+
+        routers.nodes.forEach(Routers.Node::start);
+
+        awaitOpen();
+        assertThat(routers.trade("undated", 7).status()).isEqualTo(Status.FILLED);
+    }
+
+    /** The search then keeps shard 0 off the venue for longer than a leader may be without a session. */
+    @ParameterizedTest
+    @CsvSource({"100, 1", "250, 1", "150, 3"})
+    void soDoesOneWhoseVenueIsFarAway(int oneWayMillis, int shards) {
+        start(shards, 3);
+        routers.nodes.forEach(node -> node.machine.powerOff());
+        routers.nodes.forEach(node ->
+                node.machine.setQualityTo(routers.world.machine("alder"), LinkQuality.ofMillis(oneWayMillis, 0)));
+        allowSessions(shards);
+
+        routers.nodes.forEach(Routers.Node::start);
+
+        awaitOpen();
+        assertThat(routers.count(RouterEvent.VENUES_OUT_OF_REACH)).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void aSlowSearchThatWaitsForRoomEnds(int sessions) {
+        start(4, 3);
+        routers.nodes.forEach(node -> node.machine.powerOff());
+        changeVenue(Map.of("sessions", sessions, "latencyMs", 60));
+
+        routers.nodes.forEach(Routers.Node::start);
+
+        awaitOpen();
+        assertThat(routers.ask(front -> front.health(0)).uncheckedVenues()).isEmpty();
+    }
+
+    @Test
+    void aVenueThatRefusesTheSearchKeepsTheDeskClosedUntilItAnswers() {
+        FaultyAdapter adapter = forgetAShardThatTheVenueThenRefuses();
+
+        assertThat(routers.refusal(routers.send(front -> front.submit(Routers.key("early"), Routers.buy(7)))))
+                .isEqualTo(Refusal.Kind.UNAVAILABLE);
+        assertThat(routers.ask(front -> front.health(0)).alerts())
+                .anyMatch(alert -> alert.text().contains("'sessions: 1'"));
+
+        adapter.grantedShards = 2;
+        routers.nodes.forEach(node -> node.file.sessions = 2);
+        routers.await(() -> routers.count(RouterEvent.FORGOTTEN_SHARD_FOUND) > 0);
+        routers.nodes.forEach(node -> node.host.kill());
+        routers.nodes.forEach(Routers.Node::start);
+        awaitOpen();
+        assertNoRepeatOnShard0();
+    }
+
+    @Test
+    void aWaiverOfThatVenueLeavesItsOrdersInDoubt() {
+        forgetAShardThatTheVenueThenRefuses();
+
+        routers.ask(front -> front.waive("ops", "alder", Timing.NONE));
+        awaitOpen();
+        routers.runFor(40_000);
+        list(0);
+
+        assertThat(routers.refusal(routers.send(front -> front.submit(NEW, Routers.buy(7)))))
+                .isEqualTo(Refusal.Kind.FORGOTTEN);
+        assertThat(routers.childrenAtVenue()).isOne();
+    }
+
+    @Test
+    void aVenueThatGrantsOnlyTheSessionsInTheFileHoldsUpNoStart() {
+        startWithFaultyAdapter().grantedShards = 1;
+        routers.nodes.forEach(node -> node.file.sessions = 1);
+
+        restoreInitsFolders();
+
+        awaitOpen();
+        assertThat(routers.trade("undated", 7).status()).isEqualTo(Status.FILLED);
+    }
+
+    private FaultyAdapter forgetAShardThatTheVenueThenRefuses() {
+        FaultyAdapter adapter = startWithFaultyAdapter();
+        tradeOnAnAddedShard();
+        adapter.grantedShards = 1;
+        restoreInitsFolders();
+        routers.runFor(60_000);
+        return adapter;
+    }
+
+    private FaultyAdapter startWithFaultyAdapter() {
+        FaultyAdapter adapter = new FaultyAdapter();
+        start(Routers.trading(1, Finality.ORDERED, ArchiveOptions.DEFAULT, 1, 3, router -> adapter, "alder"));
+        return adapter;
+    }
+
     @Test
     void atKalshiShard0sOwnListFindsAForgottenShard() {
         routers = Routers.onKalshi(1);
@@ -376,8 +497,11 @@ class AddedShardTest {
     }
 
     private void allowSessions(int sessions) {
-        routers.play(new VenueEvent.SetSettings(
-                new ObjectMapper().convertValue(Map.of("sessions", sessions), SettingsChange.class), null));
+        changeVenue(Map.of("sessions", sessions));
+    }
+
+    private void changeVenue(Map<String, Integer> settings) {
+        routers.play(new VenueEvent.SetSettings(new ObjectMapper().convertValue(settings, SettingsChange.class), null));
     }
 
     private void restoreInitsFoldersAfterATradeOnAnAddedShard() {
@@ -457,7 +581,7 @@ class AddedShardTest {
 
     @Test
     void anOrderThatItsShardCannotNameIsNotRepeatedOnAnother() {
-        start(Routers.trading(1, Finality.ORDERED, ArchiveOptions.DEFAULT.withForgottenListedMax(20), 2, 3));
+        start(Routers.trading(1, Finality.ORDERED, ArchiveOptions.DEFAULT.withForgottenNamedMax(20), 2, 3));
         List<Storage.Image> backups = backUp();
         list(1);
         List<OrderKey> keys = IntStream.range(0, 600)
@@ -505,9 +629,50 @@ class AddedShardTest {
         Kill kill = new Kill(Kill.Scope.CONTRACT, NEW.contract());
 
         assertThatThrownBy(() -> trade(another)).hasMessageContaining("kill switch is on for contract");
-        routers.ask(front -> front.change("ops", new DeskChange.SetKill(kill, false)));
-        routers.await(() -> routers.ask(Front::confirmDesk).kills().contains(kill));
+        assertThatThrownBy(() -> routers.ask(front -> front.change("ops", new DeskChange.SetKill(kill, false))))
+                .hasMessageContaining("cannot count what shard 1 holds as");
+        assertThatThrownBy(() -> trade(another)).hasMessageContaining("kill switch is on for contract");
 
+        moveThePositionAndLift(kill);
+        trade(another);
+
+        assertThat(routers.ask(front -> front.positions("ann", NEW.contract(), "", 10))
+                        .rows())
+                .singleElement()
+                .matches(row -> row.size() == Sizes.of(14));
+    }
+
+    @Test
+    void aMovedContractStaysStoppedWhileItsOldShardIsAway() {
+        pickACopyWithTheContractOnShard0();
+        routers.nodes.subList(3, 6).forEach(node -> node.host.kill());
+        Kill kill = new Kill(Kill.Scope.CONTRACT, NEW.contract());
+
+        Refusal.Kind lift =
+                routers.refusal(routers.send(front -> front.change("ops", new DeskChange.SetKill(kill, false))));
+
+        assertThat(routers.ask(Front::confirmDesk).kills()).contains(kill);
+        assertThat(lift).isEqualTo(Refusal.Kind.UNAVAILABLE);
+    }
+
+    @Test
+    void aLaterBustOnTheOldShardTurnsAMovedContractsSwitchOnAgain() {
+        Faults lateBusts =
+                new ObjectMapper().convertValue(Map.of("bust", 1, "lateMs", List.of(200_000, 200_000)), Faults.class);
+        pickACopyWithTheContractOnShard0(() -> routers.play(new VenueEvent.SetFaults(lateBusts, 2.0)));
+        Kill kill = new Kill(Kill.Scope.CONTRACT, NEW.contract());
+        moveThePositionAndLift(kill);
+        assertThat(routers.ask(Front::confirmDesk).kills()).doesNotContain(kill);
+
+        routers.runFor(200_000);
+
+        assertThatThrownBy(() -> trade(new OrderKey("ann", NEW.contract(), "another")))
+                .hasMessageContaining("kill switch is on for contract");
+        assertThat(routers.ask(front -> front.health(1)).alerts())
+                .anyMatch(alert -> alert.text().contains("cannot count what shard 1 holds as"));
+    }
+
+    private void moveThePositionAndLift(Kill kill) {
         String left = routers.ask(front -> front.positions("ann", "", "", 10))
                 .rows()
                 .get(0)
@@ -522,19 +687,18 @@ class AddedShardTest {
                         new Adjustment("in", "ann", NEW.contract(), "alder", Sizes.of(7), 5_000, 0, "", "ops", 0)))));
         routers.ask(front -> front.change("ops", new DeskChange.SetKill(kill, false)));
         routers.runFor(1_000);
-        trade(another);
+    }
 
-        assertThat(routers.ask(front -> front.positions("ann", NEW.contract(), "", 10))
-                        .rows())
-                .singleElement()
-                .matches(row -> row.size() == Sizes.of(14));
+    private void pickACopyWithTheContractOnShard0() {
+        pickACopyWithTheContractOnShard0(() -> {});
     }
 
     /** Shard 1 is restored a second time, to the history in which it had the contract. */
-    private void pickACopyWithTheContractOnShard0() {
+    private void pickACopyWithTheContractOnShard0(Runnable beforeItsTrade) {
         start(2, 6);
         List<Storage.Image> unlisted = backUp();
         list(1);
+        beforeItsTrade.run();
         trade(NEW);
         routers.ask(front -> front.submit(new OrderKey("ann", NEW.contract(), "rests"), RESTING));
         List<Storage.Image> traded = backUp();

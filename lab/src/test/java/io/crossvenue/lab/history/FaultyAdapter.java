@@ -44,6 +44,9 @@ final class FaultyAdapter extends ForwardingAdapter {
     /** Its order sessions say that alder gives no lists. */
     boolean cannotList;
 
+    /** Alder refuses the logons of shards from this one on, and does not say why. */
+    int grantedShards = Integer.MAX_VALUE;
+
     FaultyAdapter() {
         super(new FixAdapter());
     }
@@ -60,6 +63,9 @@ final class FaultyAdapter extends ForwardingAdapter {
             return super.openOrders(venue, shard, listener);
         }
         OrderSession session = super.openOrders(watched("orders", venue), shard, altered(listener));
+        if (shard >= grantedShards) {
+            venue.loop().schedule(0, session::close);
+        }
         venue.loop().schedule(0, () -> cutWhenAsked(venue.loop(), session));
         return watched("orders", OrderSession.class, losingMessages(venue.loop(), session));
     }

@@ -309,6 +309,76 @@ class LossLimitTest {
         assertThat(ann().loss().breachMicros()).isEqualTo(501_000_000);
     }
 
+    @ParameterizedTest
+    @CsvSource({"0.43, 0.45, 0", "0.55, 0.57, 0", "0.43, 0.45, 10000", "0.55, 0.57, 10000"})
+    void aNightWithAllRoutersDownIsNoPartOfTheNewDay(String bid, String ask, long shard1LateMillis) {
+        String held = holdOnShard(1);
+        startADayInAMinute();
+        routers.runFor(2_000);
+        routers.nodes.forEach(node -> node.host.kill());
+        quote(held, bid, ask);
+        routers.runFor(62_000);
+        List<Node> late = routers.majorityOnlyOf(1);
+        routers.nodes.stream().filter(node -> !late.contains(node)).forEach(Node::start);
+        routers.runFor(shard1LateMillis);
+        startAllBut(routers.nodes.stream().filter(node -> !late.contains(node)).toList());
+
+        assertThat(isBreached()).isFalse();
+        lose(contractOn(0), 501);
+        assertThat(ann().loss().breachMicros()).isEqualTo(501_000_000);
+    }
+
+    @Test
+    void norIsItIfTheFeedsComeLate() {
+        String held = holdOnShard(1);
+        startADayInAMinute();
+        routers.runFor(12_000);
+        routers.nodes.forEach(node -> node.host.kill());
+        quote(held, "0.43", "0.45");
+        routers.runFor(62_000);
+        routers.nodes.forEach(node -> routers.world.partition(node.machine, routers.world.machine("alder")));
+        routers.nodes.forEach(Node::start);
+        routers.runFor(3_000);
+        routers.world.healAll();
+        routers.runFor(15_000);
+
+        assertThat(isBreached()).isFalse();
+        lose(contractOn(0), 501);
+        assertThat(ann().loss().breachMicros()).isEqualTo(501_000_000);
+    }
+
+    @Test
+    void aLimitThatWasRaisedIsNotBreachedByARestart() {
+        String held = holdOnShard(1);
+        change(new DeskChange.SetLimits(
+                "ann", new Limits(0, 0, 0, 0, 0, 0, 0, 0, 900_000_000, TradingDay.MIDNIGHT_UTC)));
+        quote(held, "0.43", "0.45");
+
+        routers.nodes.forEach(node -> node.host.kill());
+        startAllBut(List.of());
+
+        assertThat(isBreached()).isFalse();
+    }
+
+    /** Nobody knows on which side of the day's start its price moved. */
+    @ParameterizedTest
+    @CsvSource({"0.55, 0.57, 501000000", "0.46, 0.48, 801000000"})
+    void aShardThatIsAwayAsADayBeginsBringsBackItsLossButNoGain(String bid, String ask, long lossMicros) {
+        String held = holdOnShard(1);
+        startADayInAMinute();
+        routers.runFor(2_000);
+        List<Node> away = routers.majorityOnlyOf(1);
+        away.forEach(node -> node.host.kill());
+        quote(held, bid, ask);
+        routers.runFor(62_000);
+        away.forEach(Node::start);
+        routers.runFor(10_000);
+
+        lose(contractOn(0), 501);
+
+        assertThat(ann().loss().breachMicros()).isEqualTo(lossMicros);
+    }
+
     @Test
     void aLossThatWasMadeGoodWhileThereWasNoLimitInventsNoBreach() {
         routers = Routers.spread(1, 2, 5);

@@ -233,6 +233,27 @@ class LostHistoryTest {
     }
 
     @Test
+    void noRepeatOfAnyOfThemTradesAgainThoughItSaysThatItIsNew() {
+        forgetTooMany();
+        routers.nodes.forEach(node -> node.host.kill());
+        routers.nodes.forEach(Routers.Node::start);
+        routers.awaitReady();
+        routers.runFor(5_000);
+        long before = routers.childrenAtVenue();
+
+        for (int i = 0; i < 1_000; i++) {
+            OrderKey key = key("o" + i);
+            assertThat(routers.refusal(routers.send(
+                            front -> front.submit(key, buy(7), front.now().decidedAt(front.clockMicros())))))
+                    .isEqualTo(Kind.FORGOTTEN);
+        }
+        assertThat(submit("o400", overFix(1))).as("over FIX, unmarked").isEqualTo(Kind.FORGOTTEN);
+        routers.runFor(1_000);
+
+        assertThat(routers.childrenAtVenue()).isEqualTo(before);
+    }
+
+    @Test
     void ordersThatSayTheyAreNewStillEnterAndSoDoAllAfterRetention() {
         forgetTooMany();
         routers.nodes.forEach(node -> node.host.skewClock(0));
@@ -254,7 +275,7 @@ class LostHistoryTest {
     }
 
     private Terms forgetTooMany() {
-        routers = Routers.withArchive(1, ArchiveOptions.DEFAULT.withForgottenListedMax(100));
+        routers = Routers.withArchive(1, ArchiveOptions.DEFAULT.withForgottenNamedMax(100));
         List<Storage.Image> backups = backUp();
         Terms terms = enterWithin(Duration.ofMinutes(1));
         for (int i = 0; i < 1_000; i++) {

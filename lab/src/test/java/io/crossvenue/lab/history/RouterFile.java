@@ -44,6 +44,9 @@ final class RouterFile {
     /** From its next start, it logs on to its venues with this password. */
     String password;
 
+    /** From its next start, its file says that its venues grant so many sessions. */
+    Integer sessions;
+
     static RouterSettings forgetful(
             int id,
             Finality finality,
@@ -121,7 +124,8 @@ final class RouterFile {
                                         venue.address().feed(),
                                         venue.address().settings(),
                                         password),
-                                venue.tls()))
+                                venue.tls(),
+                                sessions))
                         .toList(),
                 lacksFirstDesk || firstDesk != null ? () -> firstDesk : all.firstDesk(),
                 all.keepInMemoryMillis(),

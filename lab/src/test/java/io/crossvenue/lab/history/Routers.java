@@ -206,7 +206,7 @@ final class Routers {
         return trading(seed, finality, archive, shards, count, router -> new FixAdapter(), "alder");
     }
 
-    private static Routers trading(
+    static Routers trading(
             long seed,
             Finality finality,
             ArchiveOptions archive,

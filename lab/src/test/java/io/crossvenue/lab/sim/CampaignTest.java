@@ -7,6 +7,8 @@ import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Tag("slow")
 class CampaignTest {
@@ -39,8 +41,6 @@ class CampaignTest {
      *   <li>{@code PLACEMENT_UNPROVEN}: It needs a restore while most other routers are silent. See
      *       {@code MoveTest.routersRestoredFromBeforeAMoveWaitForWordFromTheOthers}.
      *   <li>{@code REPEATS_DISMISSED}: A seed's burst seldom outlasts its repeats. See {@code FloodTest}.
-     *   <li>{@code QUEUED_TOO_LONG}: Few seeds leave a leader 3 s behind its queue. See
-     *       {@code FloodTest.anOrderThatQueuesTooLong…}.
      *   <li>{@code FORGOTTEN_SHARD_FOUND}: Few seeds take their backups before they add a shard. See {@code AddedShardTest}.
      *   <li>{@code ADAPTER_THREW}: The built-in adapter throws nothing. See {@code AdapterFaultsTest}.
      * </ul>
@@ -59,7 +59,6 @@ class CampaignTest {
             "RouterEvent.ADAPTER_THREW",
             "RouterEvent.FOREIGN_CHILD_LISTED",
             "RouterEvent.FORGOTTEN_SHARD_FOUND",
-            "RouterEvent.QUEUED_TOO_LONG",
             "RouterEvent.REPEATS_DISMISSED",
             "RouterEvent.VENUE_SESSION_UNSTEADY",
             "RoutingEvent.SUCCESSORS_CHILD_HEARD_OF",
@@ -81,5 +80,12 @@ class CampaignTest {
                         && !Hardships.Kind.CLOSES_AMONG_BUSTS.isDrawnBy(seed));
 
         assertThat(Campaigns.passes(folder, 1, lastSeed).neverReached()).isSubsetOf(RARER);
+    }
+
+    /** In each, a shard's first list after a power cut lacks a lost child, at a venue whose answers lag and whose queries are few. */
+    @ParameterizedTest
+    @ValueSource(longs = {921661, 921671})
+    void aLostChildDoesNotKeepTheDeskShut(long seed) throws InterruptedException {
+        Campaigns.passes(folder, seed, seed);
     }
 }

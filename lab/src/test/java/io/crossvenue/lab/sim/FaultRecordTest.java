@@ -24,16 +24,22 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Router 0 gets a new machine, and its old one runs for a while. */
 @Tag("slow")
 class FaultRecordTest {
-    private final World world = new World(1);
     private final Scenario scenario = Runs.campaign();
-    private final Setup setup = Setup.plain(scenario, Policy.STANDARD);
-    private final SimCluster cluster = new SimCluster(
-            world,
-            setup,
-            new SimVenues(world, scenario, setup.policy().adapter()),
-            new InvariantChecker(scenario),
-            line -> {});
-    private final FaultRecord faults = new FaultRecord(world, cluster, setup.conditions());
+    private World world;
+    private SimCluster cluster;
+    private FaultRecord faults;
+
+    FaultRecordTest() {
+        start(scenario);
+    }
+
+    private void start(Scenario played) {
+        world = new World(1);
+        Setup setup = Setup.plain(played, Policy.STANDARD);
+        SimVenues venues = new SimVenues(world, played, setup.policy().adapter());
+        cluster = new SimCluster(world, setup, venues, new InvariantChecker(played), line -> {});
+        faults = new FaultRecord(world, cluster, setup.conditions());
+    }
 
     @ParameterizedTest
     @CsvSource({"true, 30, true", "true, 1100, false", "false, 30, false"})
@@ -142,12 +148,13 @@ class FaultRecordTest {
         List<String> before = recorded(folder);
         long from = world.wallMicros();
         cluster.leader(0).running().host.stall("wire-0", Duration.ofMillis(500));
-        faults.wireStalls(0, Duration.ofMillis(500).toNanos());
+        faults.holdups.wireStalls(
+                cluster.leader(0).running().host, 0, Duration.ofMillis(500).toNanos());
         watchFor(1_600);
 
         assertThat(recorded(folder).stream().skip(before.size()))
                 .anyMatch(line -> line.contains("wireStalled"))
-                .allMatch(line -> line.startsWith("{\"t\":" + (from + 500_000)) && line.endsWith(from + "}"));
+                .allMatch(line -> line.startsWith("{\"t\":" + (from + 500_000)) && line.contains("\"from\":" + from));
     }
 
     @Test
@@ -164,13 +171,45 @@ class FaultRecordTest {
         assertThat(recorded(folder)).noneMatch(line -> line.contains("feedHeld"));
 
         leader.machine().setQualityTo(venue, LinkQuality.ofMillis(0, 1));
-        watchFor(500);
+        watchFor(2_000);
         String name = scenario.venueNames().get(0);
         assertThat(recorded(folder))
-                .filteredOn(line -> line.contains("feedHeld"))
-                .isNotEmpty()
-                .allMatch(line -> led.stream()
-                        .anyMatch(shard -> line.contains("\"venue\":\"%s\",\"shard\":\"%d\"".formatted(name, shard))));
+                .filteredOn(line -> line.contains("Held"))
+                .anyMatch(line -> line.contains("feedHeld"))
+                .anyMatch(line -> line.contains("ordersHeld"))
+                .allMatch(line -> line.contains("\"venue\":\"%s\"".formatted(name)))
+                .allMatch(line -> led.stream().anyMatch(shard -> line.contains("\"shard\":\"%d\"".formatted(shard))));
+    }
+
+    /** With more shards than one, the feeds have a thread of their own. */
+    @ParameterizedTest
+    @CsvSource({"1, true", "2, false"})
+    void aStalledWireHoldsOnlyTheFeedsThatItReads(int shards, boolean held, @TempDir Path folder) throws IOException {
+        start(Runs.campaign("cluster.shards=" + shards));
+        watchFor(5_000);
+
+        faults.holdups.wireStalls(cluster.leader(0).running().host, 0, 500_000_000);
+
+        assertThat(recorded(folder).stream().anyMatch(line -> line.contains("feedHeld")))
+                .isEqualTo(held);
+        assertThat(recorded(folder)).noneMatch(line -> line.contains("heldUp"));
+    }
+
+    @Test
+    void commitsAreHeldOnlyWhileEveryFollowerOfTwoAwaitsAPacket(@TempDir Path folder) throws IOException {
+        watchFor(5_000);
+        Machine leader = cluster.leader(0).machine();
+        List<Machine> followers = cluster.replicasOf(0).stream()
+                .map(SimRouter::machine)
+                .filter(machine -> machine != leader)
+                .toList();
+        leader.setQualityTo(followers.get(0), LinkQuality.ofMillis(0, 0.5));
+        watchFor(2_000);
+        assertThat(recorded(folder)).noneMatch(line -> line.contains("commitsHeld"));
+
+        leader.setQualityTo(followers.get(1), LinkQuality.ofMillis(0, 0.5));
+        watchFor(2_000);
+        assertThat(recorded(folder)).anyMatch(line -> line.contains("commitsHeld"));
     }
 
     private List<String> recorded(Path folder) throws IOException {

@@ -52,7 +52,7 @@ class LossCheckTest {
 
     @Test
     void aBreachNeedsALossOverTheLimitAndATraderWhoIsNoBroker() {
-        LossCount onceLifted = new LossCount(1, List.of(), 0, 0, 1);
+        LossCount onceLifted = new LossCount(1, List.of(), 0, 0, 1, List.of());
 
         assertThat(kinds(Role.TRADER, LossCount.FIRST.breached(1, 500), 500)).containsExactly("breach-invented");
         assertThat(kinds(Role.TRADER, onceLifted.breached(2, 500), 500)).containsExactly("breach-invented");

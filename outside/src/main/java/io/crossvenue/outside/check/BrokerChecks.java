@@ -3,6 +3,7 @@ package io.crossvenue.outside.check;
 import io.crossvenue.outside.record.Event.Call;
 import io.crossvenue.outside.record.OrderView;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -56,13 +57,14 @@ final class BrokerChecks {
         }
     }
 
-    /** False if the router had told of a position on a venue that the close may use, and of the end of every order that could close it. */
+    /** False if the router had told of a position on the close's venues, and the open orders could not have been closing all of it. */
     static boolean mayHaveHadNothingToClose(History history, Call refusal) {
         OrderHistory close = history.order(refusal.subject()).orElse(null);
-        if (close == null || close.terms.reduceOnly() == null || !refusal.hasCode("nothing-to-close")) {
+        if (close == null || close.terms.reduceOnly() == null) {
             return false;
         }
         Map<String, Long> heldAtLeast = new HashMap<>();
+        List<OrderHistory> open = new ArrayList<>();
         for (OrderHistory other : history.ordersOf(close.intent.trader())) {
             if (!positionOf(other).equals(positionOf(close)) || other.intent.t() > refusal.t() || !other.entered()) {
                 continue;
@@ -75,12 +77,22 @@ final class BrokerChecks {
                             child.venue, closes ? -filled : filled - sizeBy(child.busts, VenueChild.NEVER), Long::sum);
                 }
             } else if (closes) {
-                return true;
+                open.add(other);
             }
         }
-        List<String> venues = close.terms.venues();
-        return heldAtLeast.entrySet().stream()
-                .noneMatch(held -> held.getValue() > 0 && (venues == null || venues.contains(held.getKey())));
+        heldAtLeast.entrySet().removeIf(held -> held.getValue() <= 0 || !close.mayUse(held.getKey()));
+        return couldClose(open, heldAtLeast)
+                && heldAtLeast.entrySet().stream().allMatch(held -> couldClose(open, Map.ofEntries(held)));
+    }
+
+    /** A child that no venue has read yet also counts at its router, so this goes by the orders' terms. */
+    private static boolean couldClose(List<OrderHistory> orders, Map<String, Long> heldByVenue) {
+        List<OrderHistory> there = orders.stream()
+                .filter(order -> heldByVenue.keySet().stream().anyMatch(order::mayUse))
+                .toList();
+        return there.stream().anyMatch(order -> order.terms.amount() != null)
+                || there.stream().mapToLong(OrderHistory::largestSize).sum()
+                        >= heldByVenue.values().stream().mapToLong(size -> size).sum();
     }
 
     private static List<String> positionOf(OrderHistory order) {

@@ -1,7 +1,6 @@
 package io.crossvenue.outside.check;
 
 import io.crossvenue.outside.record.Event;
-import io.crossvenue.outside.record.Event.Amendment;
 import io.crossvenue.outside.record.OrderView;
 import io.crossvenue.outside.record.Terms;
 import java.util.ArrayList;
@@ -18,8 +17,7 @@ final class ChildChecks {
 
     static void noOverfill(History history, Tally tally) {
         for (OrderHistory order : history.entered()) {
-            long sent = order.terms.amount() == null ? order.terms.size() : Long.MAX_VALUE;
-            long asked = order.amendments.stream().mapToLong(Amendment::size).reduce(sent, Math::max);
+            long asked = order.terms.amount() == null ? order.largestSize() : Long.MAX_VALUE;
             long size = order.closing == null ? asked : Math.min(asked, order.closing.size());
             long filled = order.venueFilledBy(VenueChild.NEVER);
             tally.expect(filled <= size, "overfilled", order, filled, size);

@@ -70,6 +70,14 @@ final class OrderHistory {
         return acknowledgedAt() != VenueChild.NEVER;
     }
 
+    boolean mayUse(String venue) {
+        return terms.venues() == null || terms.venues().contains(venue);
+    }
+
+    long largestSize() {
+        return amendments.stream().mapToLong(Amendment::size).reduce(terms.size(), Math::max);
+    }
+
     List<Call> calls(Action action) {
         return calls.stream().filter(call -> call.action() == action).toList();
     }

@@ -61,9 +61,9 @@ final class SubmitChecks {
                             .isPresent();
                 case 401, 403 -> call.action() == Action.USE_REVOKED_KEY;
                 case 422 ->
-                    call.action() == Action.SUBMIT_TOO_LARGE
-                            || killed.contains(call.trader())
-                            || BrokerChecks.mayHaveHadNothingToClose(history, call);
+                    call.hasCode("nothing-to-close")
+                            ? BrokerChecks.mayHaveHadNothingToClose(history, call)
+                            : call.action() == Action.SUBMIT_TOO_LARGE || killed.contains(call.trader());
                 case 500 -> false;
                 default -> true;
             };

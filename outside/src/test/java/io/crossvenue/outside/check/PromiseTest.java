@@ -108,6 +108,27 @@ class PromiseTest {
                 .isEqualTo(verdict);
     }
 
+    /** Ann is short of four at alder, and has an open order to buy. Her kill switch is turned on later. */
+    @ParameterizedTest
+    @CsvSource({"4, alder, held", "3, alder, BROKEN", "4, birch, BROKEN"})
+    void anOpenOrderExcusesNoMoreThanItCouldClose(int size, String venue, String verdict) throws IOException {
+        Records records = new Records();
+        records.drop(121);
+        records.drop(180);
+        records.replace(520, "\"size\":10", "\"size\":%d,\"venues\":[\"%s\"]".formatted(size, venue));
+        records.replace(
+                530,
+                "410",
+                "201,'order':{'orderId':'E','clientOrderId':'e','status':'working','version':1}".replace('\'', '"'));
+        records.replace(610, "\"side\"", "\"reduceOnly\":true,\"side\"");
+        records.replace(620, "503", "422,'detail':'{\\'code\\':\\'nothing-to-close\\'}'".replace('\'', '"'));
+        records.replace(740, "\"cat\"", "\"ann\"");
+        records.drop(760);
+
+        assertThat(Promise.NO_FALSE_REFUSAL.judge(records.read(folder)).verdict())
+                .isEqualTo(verdict);
+    }
+
     @Test
     void anUntimedCheckDoesNotJudgeAPauseInTrading() throws IOException {
         Records records = new Records();

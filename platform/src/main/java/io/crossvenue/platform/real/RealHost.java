@@ -4,6 +4,7 @@ import io.crossvenue.platform.Disk;
 import io.crossvenue.platform.Host;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.platform.Network;
+import io.crossvenue.platform.ProcessorTimes;
 import io.crossvenue.platform.Tls;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.EventLoop;
@@ -13,6 +14,7 @@ import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.RejectedExecutionHandlers;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.List;
@@ -144,6 +146,11 @@ public final class RealHost implements Host, AutoCloseable {
     @Override
     public long heapBytes() {
         return Runtime.getRuntime().maxMemory();
+    }
+
+    @Override
+    public ProcessorTimes processorTimes() {
+        return ProcFiles.processorTimes(Path.of("/proc"));
     }
 
     @Override

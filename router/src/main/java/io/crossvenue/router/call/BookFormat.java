@@ -25,6 +25,7 @@ final class BookFormat {
                                 .flag(listing.halted())
                                 .signed(listing.tick())
                                 .signed(listing.minSize())
+                                .signed(listing.sizeStep())
                                 .flag(listing.unknownSymbol()));
         return price(price(out, book.market().toBuy()), book.market().toSell());
     }
@@ -40,6 +41,7 @@ final class BookFormat {
                         Book.State.valueOf(from.text()),
                         from.flag(),
                         (int) from.signed(),
+                        from.signed(),
                         from.signed(),
                         from.flag())),
                 new MergedBook.Market(price(in), price(in)));

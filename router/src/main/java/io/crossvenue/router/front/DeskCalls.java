@@ -8,8 +8,10 @@ import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.DeskChanges;
+import io.crossvenue.core.desk.DeskCopies;
 import io.crossvenue.core.desk.DeskStop;
 import io.crossvenue.core.desk.DeskVersion;
+import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.desk.Revision;
 import io.crossvenue.core.desk.Trader;
 import io.crossvenue.platform.Loop;
@@ -72,6 +74,29 @@ final class DeskCalls {
         } catch (Refusal refusal) {
             return CompletableFuture.failedFuture(refusal);
         }
+        if (change instanceof DeskChange.SetKill set
+                && !set.on()
+                && set.kill().scope() == Kill.Scope.CONTRACT
+                && view.desk().hasForked()) {
+            return checkNoneLeftBehind(set.kill().name()).thenCompose(none -> deliver(by, change, timing));
+        }
+        return deliver(by, change, timing);
+    }
+
+    /** A pick can move a contract, whose new shard's limits cannot count what the old one holds or may yet fill. */
+    private CompletableFuture<?> checkNoneLeftBehind(String contract) {
+        return view.desk().forked()
+                ? CompletableFuture.failedFuture(new Refusal(Kind.CONFLICT, DeskCopies.FORKED))
+                : askEveryShard(new Call.CheckNoneLeftBehind(contract));
+    }
+
+    private CompletableFuture<?> askEveryShard(Call check) {
+        return Futures.all(IntStream.range(0, shards.getAsInt())
+                .mapToObj(shard -> leaders.call(shard, "", check))
+                .toList());
+    }
+
+    private CompletableFuture<Desk> deliver(String by, DeskChange change, Timing timing) {
         long token = tokenOf(by, change, timing);
         DeskDelivery delivery = new DeskDelivery(loop, shards, leaders);
         if (DeskStop.fits(change) && shards.getAsInt() > 1) {
@@ -138,9 +163,7 @@ final class DeskCalls {
         for (int from = 0; from < contracts.size(); from += DeskChanges.SLICE_ROWS) {
             Call slice = new Call.CheckListings(
                     List.copyOf(contracts.subList(from, Math.min(from + DeskChanges.SLICE_ROWS, contracts.size()))));
-            checked = checked.thenCompose(earlier -> Futures.all(IntStream.range(0, shards.getAsInt())
-                    .mapToObj(shard -> leaders.call(shard, "", slice))
-                    .toList()));
+            checked = checked.thenCompose(earlier -> askEveryShard(slice));
         }
         return checked;
     }

@@ -30,6 +30,7 @@ import io.crossvenue.core.plan.Quote;
 import io.crossvenue.core.position.CustomerPosition;
 import io.crossvenue.core.position.CustomerStakes;
 import io.crossvenue.core.position.Grouping;
+import io.crossvenue.core.position.RemovedSymbols;
 import io.crossvenue.core.position.RetiredTotal;
 import io.crossvenue.core.position.SettlementMark;
 import io.crossvenue.core.position.Settlements;
@@ -257,6 +258,8 @@ public interface Front {
 
     /** By venue: the newest balance that it has reported to any shard's leader. */
     CompletableFuture<Map<String, VenueFunds.Balance>> balances();
+
+    CompletableFuture<List<RemovedSymbols.Row>> removedSymbols();
 
     default CompletableFuture<MergedBook> book(String contract, Outcome outcome) {
         return book(contract, outcome, MergedBook.WHOLE);

@@ -4,6 +4,7 @@ import static io.crossvenue.router.front.Futures.map;
 
 import io.crossvenue.core.gateway.VenueFunds;
 import io.crossvenue.core.position.CustomerStakes;
+import io.crossvenue.core.position.RemovedSymbols;
 import io.crossvenue.core.position.SettlementMark;
 import io.crossvenue.core.position.Settlements;
 import io.crossvenue.core.position.Stakes;
@@ -61,6 +62,12 @@ final class MoneyReads {
 
     private CompletableFuture<Settlements.Run> settlements(int shard, Call.ShowSettlements query) {
         return dispatch.read(shard, "", query, ShardReads.CONFIRMED, is -> ((Notice.SettlementsAre) is).run());
+    }
+
+    CompletableFuture<List<RemovedSymbols.Row>> removedSymbols() {
+        return map(
+                dispatch.callEveryShard(new Call.ShowRemovedSymbols(), Notice.RemovedSymbolsAre.class),
+                all -> all.stream().flatMap(shard -> shard.rows().stream()).toList());
     }
 
     CompletableFuture<Map<String, VenueFunds.Balance>> balances() {

@@ -19,6 +19,12 @@ public final class SessionTurns {
     /** Short enough that a lender whose session is not taken has it back before its replicas look for a better leader. */
     private static final long LOAN_NS = 1_500 * Time.MILLIS;
 
+    /** The borrower that the search for forgotten shards goes by. No shard has this number, so all of them hold back. */
+    private static final int SEARCH = Integer.MAX_VALUE;
+
+    /** Longer than the time between two ticks. */
+    private static final long NOTICE_NS = 300 * Time.MILLIS;
+
     private final Time time;
     private final int shard;
     private final Gateway gateway;
@@ -44,10 +50,9 @@ public final class SessionTurns {
 
     /** Call it a few times a second. Returns what to tell the other shards, which is nothing while no shard waits. */
     Optional<SessionStanding> tick() {
-
         if (borrower == NOBODY) {
             nameBorrower();
-        } else {
+        } else if (borrower != SEARCH) {
             continueLoan();
         }
         if (!gateway.loggedOn() && need() != Need.NONE) {
@@ -61,6 +66,20 @@ public final class SessionTurns {
         return ofInterest
                 ? Optional.of(new SessionStanding(need(), gateway.loggedOn(), ageNs, borrower, session.refusal()))
                 : Optional.empty();
+    }
+
+    /** Leaves the venue for a second, so that the search for forgotten shards can log on. False if it has no session to lend. */
+    public boolean lendToSearch(Runnable whenFree) {
+        if (!gateway.loggedOn() || borrower != NOBODY) {
+            return false;
+        }
+        borrower = SEARCH;
+        time.after(NOTICE_NS, () -> {
+            session.lend();
+            whenFree.run();
+        });
+        time.after(LOAN_NS - NOTICE_NS, () -> borrower = NOBODY);
+        return true;
     }
 
     void heard(int from, SessionStanding theirs) {

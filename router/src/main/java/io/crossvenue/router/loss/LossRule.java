@@ -10,6 +10,8 @@ import java.time.ZoneId;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * @param foundedMicros when the cluster began, with no profit or loss
  */
 record LossRule(long nowMicros, long dayMicros, long foundedMicros) {
+    /** A trader's profit on one shard, and when it was read. */
+    record Profit(long atMicros, long micros) {}
+
     static LossRule at(long nowMicros, Desk desk) {
         return at(nowMicros, desk.limits().day(), desk.past().foundedMicros());
     }
@@ -42,33 +47,43 @@ record LossRule(long nowMicros, long dayMicros, long foundedMicros) {
     }
 
     /**
+     * A shard that was away as the count began opens with its last profit before then. Nobody knows on which side of that time
+     * it changed meanwhile, so a loss counts and a gain does not. If nobody was watching either, it counts from its return.
+     *
      * @param limitMicros 0 for none
      * @param profits the last known on each shard, with null for one that has never answered, which counts as neither a gain nor a loss
+     * @param watchedFromMicros since when this router has been reading them
      */
-    LossCount next(@Nullable LossCount old, long limitMicros, List<@Nullable Long> profits) {
+    LossCount next(@Nullable LossCount old, long limitMicros, List<@Nullable Profit> profits, long watchedFromMicros) {
         if (old != null && old.breachedAtMicros() != 0) {
             return old;
         }
         LossCount count = old == null ? LossCount.FIRST : old;
         if (count.sinceMicros() < dayMicros) {
-            count = count.from(dayMicros, List.of());
+            count = count.from(dayMicros, List.of(), List.of());
         }
         List<Long> starts = new ArrayList<>();
+        Set<Integer> away = new TreeSet<>(count.awayShards());
         long loss = 0;
         for (int shard = 0;
                 shard < Math.max(profits.size(), count.profitMicros().size());
                 shard++) {
-            Long profit = shard < profits.size() ? profits.get(shard) : null;
+            Profit profit = shard < profits.size() ? profits.get(shard) : null;
             long start = count.profitOn(shard);
-            if (profit != null) {
+            if (profit != null && profit.atMicros >= count.sinceMicros()) {
                 if (start == LossCount.UNREAD) {
-                    start = foundedMicros >= count.sinceMicros() ? 0 : profit;
+                    start = foundedMicros >= count.sinceMicros() ? 0 : profit.micros;
+                } else if (away.remove(shard)) {
+                    start = Math.max(start, profit.micros);
                 }
-                loss += start - profit;
+                loss += start - profit.micros;
+            } else if (profit != null && start == LossCount.UNREAD && watchedFromMicros < count.sinceMicros()) {
+                start = profit.micros;
+                away.add(shard);
             }
             starts.add(start);
         }
-        LossCount counted = count.from(count.sinceMicros(), starts);
+        LossCount counted = count.from(count.sinceMicros(), starts, List.copyOf(away));
         return limitMicros != 0 && loss > limitMicros ? counted.breached(nowMicros, loss) : counted;
     }
 }

@@ -46,6 +46,7 @@ public final class LossWatch {
 
     private Loop.@Nullable Timer next;
     private long watchingSinceNs;
+    private long watchedFromMicros;
     private boolean checking;
 
     /** The front is asked for only once some trader is watched. Call it from outside any loop. */
@@ -113,14 +114,17 @@ public final class LossWatch {
 
     @SuppressWarnings("FutureReturnValueIgnored") // A shard's failure leaves its last answer standing.
     private void read() {
-        watchingSinceNs = shards.isEmpty() ? loop.nowNs() : watchingSinceNs;
+        long beganNs = loop.nowNs();
+        long nowMicros = front.get().clockMicros();
+        if (shards.isEmpty()) {
+            watchingSinceNs = beganNs;
+            watchedFromMicros = nowMicros;
+        }
         for (int number = shards.size(); number < placement.get().shards().size(); number++) {
             int shard = number;
             shards.add(new ShardProfits(traders -> front.get().profits(shard, traders)));
         }
         checking = true;
-        long beganNs = loop.nowNs();
-        long nowMicros = front.get().clockMicros();
         Desk asOf = desk;
         List<String> traders = watched;
         CompletableFuture<Boolean> read = new CompletableFuture<>();
@@ -155,8 +159,18 @@ public final class LossWatch {
     }
 
     private void finish(Desk asOf, List<String> traders, long beganNs) {
-        judge(asOf, traders);
+        // A router that has just started hears old revisions first, whose limits may since have been raised.
+        if (hasLimitsOf(asOf, traders)) {
+            judge(asOf, traders);
+        }
         checkAgainIn(Math.max(RETRY_NS, beganNs + EVERY_NS - loop.nowNs()));
+    }
+
+    private boolean hasLimitsOf(Desk earlier, List<String> traders) {
+        return desk.limits().day().equals(earlier.limits().day())
+                && traders.stream()
+                        .allMatch(name -> desk.limitsOf(name).dailyLossMicros()
+                                == earlier.limitsOf(name).dailyLossMicros());
     }
 
     private void checkAgainIn(long delayNs) {
@@ -171,25 +185,17 @@ public final class LossWatch {
         for (String name : traders) {
             LossCount saved = Objects.requireNonNull(asOf.trader(name)).loss();
             LossCount latest = saver.latest(name, saved);
-            List<@Nullable Long> profits = new ArrayList<>();
+            List<LossRule.@Nullable Profit> profits = new ArrayList<>();
             for (int shard = 0; shard < shards.size(); shard++) {
                 Reading reading = readings.of(shard);
-                profits.add(
-                        reading == null || predates(reading, latest, shard)
-                                ? null
-                                : reading.micros().get(name));
+                profits.add(reading == null ? null : reading.of(name));
             }
-            LossCount count = rule.next(latest, asOf.limitsOf(name).dailyLossMicros(), profits);
+            LossCount count = rule.next(latest, asOf.limitsOf(name).dailyLossMicros(), profits, watchedFromMicros);
             if (!count.equals(saved)) {
                 steps.add(new LossCount.Step(name, saved, count));
             }
         }
         saver.save(steps);
         file.save(new LossFile.Contents(readings.all(), steps));
-    }
-
-    /** A reading from before the count's start says nothing of what has been lost since. */
-    private static boolean predates(Reading reading, @Nullable LossCount count, int shard) {
-        return count != null && reading.atMicros() < count.sinceMicros() && count.profitOn(shard) != LossCount.UNREAD;
     }
 }

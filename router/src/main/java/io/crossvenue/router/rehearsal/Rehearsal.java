@@ -64,7 +64,7 @@ public final class Rehearsal {
     private final RehearsedTraders traders = new RehearsedTraders(host.loop, host.newRandom(), fronts);
 
     /** What was done. */
-    public record Result(long terms, int ordersEnded, long filled) {}
+    public record Result(long terms, int ordersEnded, long filled, long settlements) {}
 
     /**
      * Runs it all, on the caller's thread.
@@ -84,8 +84,12 @@ public final class Rehearsal {
             betweenSteps.run();
         }
         runUntil(traders::areDone, betweenSteps);
+        long settlements = RehearsedBroker.play(fronts.get(0), ns -> {
+            host.loop.runFor(ns);
+            betweenSteps.run();
+        });
         long terms = replicas().mapToLong(view -> view.status().term()).max().orElse(0);
-        return new Result(terms, traders.ordersEnded(), traders.filled());
+        return new Result(terms, traders.ordersEnded(), traders.filled(), settlements);
     }
 
     private void runUntil(BooleanSupplier condition, Runnable betweenSteps) {

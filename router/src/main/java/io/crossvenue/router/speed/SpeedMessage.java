@@ -22,8 +22,20 @@ public sealed interface SpeedMessage {
             long syncNs,
             Map<String, Long> feedLeadsNs,
             long replyWaitNs,
+            Processors processors,
             Stance stance)
             implements SpeedMessage {}
+
+    /** How much of its processors' time a router's machine leaves to it. See {@link ProcessorWatch}. */
+    enum Processors {
+        /** It lost two fifths or more in this second. */
+        SHORT,
+
+        FAIR,
+
+        /** It has not lost over a quarter in any of the last ten seconds. */
+        AMPLE
+    }
 
     /** Whether a router will have the lead move for the sake of speed. */
     enum Stance {

@@ -11,12 +11,16 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.IntToLongFunction;
+import java.util.function.Supplier;
 
 /**
  * Which of a shard's replicas would be slow leaders. One is slow if, in half of the last ten seconds, the same other
  * replica would have saved each order 5 ms. A second that would have saved 40 ms counts twice if the one before would have too:
  * the routers' figures are up to a second apart, so trouble that strikes all at once first shows in one alone. It stays so until ten
  * seconds have passed with no such saving.
+ *
+ * <p>The saving is in links, disks and venues' replies. The orders' wait for the leader's thread is saved too, but only by a move
+ * from a machine that is short of processors to one that has ample. Any other wait would follow the lead.
  */
 public final class SpeedRanking {
     private static final long WORTH_A_MOVE_NS = 5 * Time.MILLIS;
@@ -37,8 +41,11 @@ public final class SpeedRanking {
 
     private Map<Integer, SpeedMessage.Figures> latest = Map.of();
 
-    /** Takes one second's figures, of any routers. */
-    public void add(Map<Integer, SpeedMessage.Figures> figures, List<Integer> replicas) {
+    /** What each order would have gained in one second from another leader. */
+    private record Saving(long ns, long worthAMoveNs, Supplier<String> reason) {}
+
+    /** Takes one second's figures, of any routers, and how long the shard's orders wait for its leader, or 0 if that is unknown. */
+    public void add(Map<Integer, SpeedMessage.Figures> figures, List<Integer> replicas, long orderWaitNs) {
         latest = figures;
         figures.forEach(
                 (router, each) -> lastSyncNs.merge(router, each.syncNs(), (last, now) -> now == 0 ? last : now));
@@ -49,7 +56,8 @@ public final class SpeedRanking {
         for (int router : replicas) {
             replicas.stream()
                     .filter(this::isWilling)
-                    .forEach(other -> compare(router, other, replicas, farOutrunBefore));
+                    .forEach(other -> saving(router, other, replicas, orderWaitNs)
+                            .ifPresent(saving -> count(List.of(router, other), saving, farOutrunBefore)));
         }
         slow.keySet()
                 .removeIf(router ->
@@ -79,14 +87,42 @@ public final class SpeedRanking {
         return Optional.ofNullable(slow.get(router)).filter(reason -> stillOutrun && !opposed);
     }
 
-    private void compare(int router, int other, List<Integer> replicas, Set<List<Integer>> farOutrunBefore) {
+    private void count(List<Integer> pair, Saving saving, Set<List<Integer>> farOutrunBefore) {
+        if (saving.ns >= COUNTS_TWICE_NS) {
+            farOutrun.add(pair);
+        }
+        int bits = farOutrun.contains(pair) && farOutrunBefore.contains(pair) ? 0b11 : 0b01;
+        if (saving.ns >= saving.worthAMoveNs
+                && 2 * Integer.bitCount(outrun.merge(pair, bits, (seconds, now) -> seconds | now)) >= SECONDS_KEPT) {
+            slow.put(pair.get(0), saving.reason.get());
+        }
+    }
+
+    private Optional<Saving> saving(int router, int other, List<Integer> replicas, long orderWaitNs) {
+        if (orderWaitNs < WORTH_A_MOVE_NS
+                || !has(router, SpeedMessage.Processors.SHORT)
+                || !has(other, SpeedMessage.Processors.AMPLE)) {
+            return savingOnTheWay(router, other, replicas);
+        }
+        return Optional.of(new Saving(
+                orderWaitNs,
+                WORTH_A_MOVE_NS,
+                () -> "its orders wait, and its machine is short of processors, where router " + other + "'s is not"));
+    }
+
+    private boolean has(int router, SpeedMessage.Processors processors) {
+        SpeedMessage.Figures figures = latest.get(router);
+        return figures != null && figures.processors() == processors;
+    }
+
+    private Optional<Saving> savingOnTheWay(int router, int other, List<Integer> replicas) {
         OptionalLong own = commitNs(
                 router,
                 replicas,
                 each -> Objects.requireNonNull(latest.get(each)).syncNs());
         OptionalLong theirs = commitNs(other, replicas, each -> lastSyncNs.getOrDefault(each, 0L));
         if (own.isEmpty() || theirs.isEmpty()) {
-            return;
+            return Optional.empty();
         }
         SpeedMessage.Figures ownFigures = Objects.requireNonNull(latest.get(router));
         SpeedMessage.Figures theirFigures = Objects.requireNonNull(latest.get(other));
@@ -94,25 +130,17 @@ public final class SpeedRanking {
         long repliesNs = ownFigures.replyWaitNs() - theirFigures.replyWaitNs();
         long venuesNs = fartherFromVenuesNs(ownFigures, theirFigures)
                 + (theirFigures.replyWaitNs() < WORTH_A_MOVE_NS ? repliesNs : Math.min(0, repliesNs));
-        long savingNs = own.getAsLong() - theirs.getAsLong() + venuesNs;
-        List<Integer> pair = List.of(router, other);
-        if (savingNs >= COUNTS_TWICE_NS) {
-            farOutrun.add(pair);
-        }
-        int bits = farOutrun.contains(pair) && farOutrunBefore.contains(pair) ? 0b11 : 0b01;
-        if (savingNs >= Math.max(WORTH_A_MOVE_NS, theirs.getAsLong() / 2)
-                && 2 * Integer.bitCount(outrun.merge(pair, bits, (seconds, now) -> seconds | now)) >= SECONDS_KEPT) {
-            slow.put(
-                    router,
-                    String.format(
-                            Locale.ROOT,
-                            "its links and disk need %.1f ms for a commit, where router %d's need %.1f ms, and its round trip to the venues is %.1f ms %s",
-                            (double) own.getAsLong() / 1e6,
-                            other,
-                            (double) theirs.getAsLong() / 1e6,
-                            Math.abs((double) venuesNs) / 1e6,
-                            venuesNs < 0 ? "shorter" : "longer"));
-        }
+        return Optional.of(new Saving(
+                own.getAsLong() - theirs.getAsLong() + venuesNs,
+                Math.max(WORTH_A_MOVE_NS, theirs.getAsLong() / 2),
+                () -> String.format(
+                        Locale.ROOT,
+                        "its links and disk need %.1f ms for a commit, where router %d's need %.1f ms, and its round trip to the venues is %.1f ms %s",
+                        (double) own.getAsLong() / 1e6,
+                        other,
+                        (double) theirs.getAsLong() / 1e6,
+                        Math.abs((double) venuesNs) / 1e6,
+                        venuesNs < 0 ? "shorter" : "longer")));
     }
 
     /** Until the router's own disk has an entry, and enough others to make a majority. */

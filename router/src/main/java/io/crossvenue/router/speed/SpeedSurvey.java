@@ -2,6 +2,7 @@ package io.crossvenue.router.speed;
 
 import io.crossvenue.core.Time;
 import io.crossvenue.platform.Loop;
+import io.crossvenue.platform.ProcessorTimes;
 import io.crossvenue.replication.peer.Link;
 import io.crossvenue.replication.peer.Peers;
 import io.crossvenue.router.Codec;
@@ -12,6 +13,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +46,7 @@ public final class SpeedSurvey {
     private final int self;
     private final FeedLeads feeds = new FeedLeads();
     private final ReplyWaits replies = new ReplyWaits();
+    private final ProcessorWatch processors;
     private final Map<Integer, End> ends = new TreeMap<>();
     private final List<Consumer<Map<Integer, SpeedMessage.Figures>>> listeners = new CopyOnWriteArrayList<>();
     private LongSupplier syncNs = () -> 0;
@@ -59,7 +62,8 @@ public final class SpeedSurvey {
     /** The least that this thread has waited for a turn in this second. Even its quickest round trip includes that. */
     private long leastWaitNs = Long.MAX_VALUE;
 
-    public SpeedSurvey(Loop loop, int self) {
+    public SpeedSurvey(Loop loop, int self, Supplier<ProcessorTimes> processorTimes) {
+        processors = new ProcessorWatch(processorTimes);
         this.loop = loop;
         this.self = self;
     }
@@ -141,8 +145,8 @@ public final class SpeedSurvey {
                 : cold && loop.nowNs() - startedNs < COLD_MAX_NS
                         ? SpeedMessage.Stance.DECLINING
                         : SpeedMessage.Stance.WILLING;
-        SpeedMessage.Figures own =
-                new SpeedMessage.Figures(roundTripsNs, syncNs.getAsLong(), feeds.take(), replies.takeNs(), stance);
+        SpeedMessage.Figures own = new SpeedMessage.Figures(
+                roundTripsNs, syncNs.getAsLong(), feeds.take(), replies.takeNs(), processors.take(), stance);
         all.put(self, own);
         ownFigures = own;
         listeners.forEach(listener -> listener.accept(all));
@@ -218,7 +222,12 @@ public final class SpeedSurvey {
             Map<String, Long> leadsNs = new TreeMap<>(theirs.feedLeadsNs());
             leadsNs.replaceAll((venue, leadNs) -> leadNs + clockLeadNs);
             return new SpeedMessage.Figures(
-                    theirs.roundTripsNs(), theirs.syncNs(), leadsNs, theirs.replyWaitNs(), theirs.stance());
+                    theirs.roundTripsNs(),
+                    theirs.syncNs(),
+                    leadsNs,
+                    theirs.replyWaitNs(),
+                    theirs.processors(),
+                    theirs.stance());
         }
 
         @Override

@@ -40,6 +40,8 @@ public final class SessionProbe implements MassStatus.Reader {
         NONE,
         /** It takes no such logon, or gives no list. */
         NO_SESSION,
+        /** It says that the account has too many sessions. */
+        NO_ROOM,
         /** The session ended or fell silent before its list did. */
         CUT_SHORT
     }
@@ -99,6 +101,10 @@ public final class SessionProbe implements MassStatus.Reader {
         finish(Finding.NO_SESSION);
     }
 
+    public boolean isDone() {
+        return done;
+    }
+
     /** Gives up without an answer. */
     public void close() {
         if (!done) {
@@ -126,7 +132,8 @@ public final class SessionProbe implements MassStatus.Reader {
     }
 
     private void giveUp() {
-        finish(loggedOn ? Finding.CUT_SHORT : Finding.NO_SESSION);
+        Finding refused = session.refusal() == LogonRefusal.TOO_MANY_SESSIONS ? Finding.NO_ROOM : Finding.NO_SESSION;
+        finish(loggedOn ? Finding.CUT_SHORT : refused);
     }
 
     private void finish(Finding finding) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.core.desk.LossCount;
 import io.crossvenue.core.desk.TradingDay;
+import io.crossvenue.router.loss.LossRule.Profit;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
@@ -29,10 +30,10 @@ class LossRuleTest {
     void aShardThatHasNeverAnsweredCountsFromItsFirstAnswer() {
         LossRule rule = new LossRule(2_000, 1_000, 1);
 
-        LossCount first = rule.next(null, 100, Arrays.asList(-700L, null));
-        assertThat(first).isEqualTo(new LossCount(1_000, List.of(-700L, LossCount.UNREAD), 0, 0, 0));
+        LossCount first = rule.next(null, 100, Arrays.asList(new Profit(1_500, -700), null), 0);
+        assertThat(first).isEqualTo(new LossCount(1_000, List.of(-700L, LossCount.UNREAD), 0, 0, 0, List.of()));
 
-        assertThat(rule.next(first, 100, List.of(-810L, 900L)))
-                .isEqualTo(new LossCount(1_000, List.of(-700L, 900L), 2_000, 110, 0));
+        assertThat(rule.next(first, 100, List.of(new Profit(1_600, -810), new Profit(1_600, 900)), 0))
+                .isEqualTo(new LossCount(1_000, List.of(-700L, 900L), 2_000, 110, 0, List.of()));
     }
 }

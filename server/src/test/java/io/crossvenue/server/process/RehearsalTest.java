@@ -16,5 +16,7 @@ class RehearsalTest {
         assertThat(result.terms()).isGreaterThanOrEqualTo(7);
         assertThat(result.ordersEnded()).isEqualTo(1_500);
         assertThat(result.filled()).isGreaterThan(200_000_00);
+        // Each of 40 customers has a row for the first result, and two for each of nine changes.
+        assertThat(result.settlements()).isGreaterThanOrEqualTo(40 * 19);
     }
 }

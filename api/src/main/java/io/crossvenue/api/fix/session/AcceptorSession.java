@@ -361,6 +361,9 @@ public final class AcceptorSession extends FixLink implements MessageSink {
         if (active() && inbound.takeGap()) {
             resendRequests.send();
         }
+        if (active()) {
+            clockProbe.askIfDue();
+        }
     }
 
     private void handle(Inbound message) {

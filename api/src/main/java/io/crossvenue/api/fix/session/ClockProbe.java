@@ -45,6 +45,13 @@ public final class ClockProbe {
         return reading;
     }
 
+    @SuppressWarnings("FutureReturnValueIgnored")
+    void askIfDue() {
+        if (traderClock.takeQuestion()) {
+            aheadMicros();
+        }
+    }
+
     void heard(Inbound heartbeat) {
         if (reading != null && id().equals(heartbeat.optionalText(Tag.TEST_REQ_ID))) {
             long sentMicros = heartbeat.micros(Tag.SENDING_TIME);

@@ -5,7 +5,8 @@ import java.util.concurrent.TimeUnit;
 /**
  * Turns a trader's SendingTimes into the cluster's time. It goes by the quickest of the session's recent messages, so a
  * message that was held up on its way keeps the date at which it left. A router that has stalled cannot tell how quick a
- * message was, so the offset between the clocks has two bounds.
+ * message was, so the offset between the clocks has two bounds. A link that holds up every message looks like a clock that
+ * is behind, and only a round trip tells them apart.
  */
 public final class TraderClock {
     /** Either clock may drift or be set, so old readings lapse. */
@@ -16,6 +17,12 @@ public final class TraderClock {
     /** Messages that were held up together come within this time of each other. */
     private static final long BURST_MICROS = 250_000;
 
+    /** No journey over a sound link takes this long. */
+    private static final long JOURNEY_MAX_MICROS = 250_000;
+
+    /** An engine that was merely busy answers a later question quickly. */
+    private static final int QUESTIONS_IN_WINDOW = 3;
+
     private static final int WHOLE_SECONDS_LENGTH = "yyyyMMdd-HH:mm:ss".length();
 
     // How far the cluster's clock was ahead of a SendingTime on arrival, at most, in this window and the one before.
@@ -25,6 +32,14 @@ public final class TraderClock {
     /** And how far at least, but for the quickest journey. */
     private long leastAheadMicros = Long.MAX_VALUE;
 
+    /** How far ahead round trips have shown it to be. Until they do, the trader's clock is taken to be right. */
+    private long provenAheadMicros;
+
+    /** Even after the last round trip, more of the offset was unproven than a journey explains. */
+    private boolean slowLink;
+
+    private int askedInWindow;
+    private boolean answerAwaited;
     private long windowMicros;
     private long tickMicros;
     /** When the first came of the messages that have all seemed old since; else 0. */
@@ -36,6 +51,8 @@ public final class TraderClock {
             windowMicros = nowMicros;
             aheadBeforeMicros = aheadMicros;
             aheadMicros = Long.MAX_VALUE;
+            askedInWindow = 0;
+            answerAwaited = false;
         }
         aheadMicros = Math.min(aheadMicros, nowMicros - sentMicros);
         tickMicros = sendingTime.length() == WHOLE_SECONDS_LENGTH ? 1_000_000 : 1_000;
@@ -63,11 +80,33 @@ public final class TraderClock {
             aheadBeforeMicros = Long.MAX_VALUE;
         }
         leastAheadMicros = Math.min(Math.max(leastAheadMicros, askedMicros - sentMicros), mostAheadMicros());
+        provenAheadMicros = Math.max(Math.min(provenAheadMicros, mostAheadMicros()), askedMicros - sentMicros);
+        slowLink = mayBeSlowLink();
+        answerAwaited = false;
+    }
+
+    /** Whether to ask now if the trader's clock is really as far behind as it seems. */
+    boolean takeQuestion() {
+        if (answerAwaited || askedInWindow == QUESTIONS_IN_WINDOW || !mayBeSlowLink()) {
+            return false;
+        }
+        askedInWindow++;
+        answerAwaited = true;
+        return true;
+    }
+
+    private boolean mayBeSlowLink() {
+        return leastAheadMicros - provenAheadMicros > JOURNEY_MAX_MICROS + tickMicros;
     }
 
     /** Whether messages have seemed old for longer than one hold-up explains, as they do after a clock is set back. */
     public boolean staysBehind(long nowMicros) {
         return lateSinceMicros != 0 && nowMicros - lateSinceMicros > BURST_MICROS;
+    }
+
+    /** Whether the last round trip showed that all messages may be held up. */
+    public boolean slowLink() {
+        return slowLink;
     }
 
     /** For how long the trader's clock shows one time. */
@@ -77,7 +116,9 @@ public final class TraderClock {
 
     /** The earliest that the cluster's clock can have shown while the trader's showed this, but for a message's journey. */
     public long earliestAt(long traderMicros) {
-        return traderMicros - tickMicros + leastAheadMicros;
+        return traderMicros
+                - tickMicros
+                + (slowLink ? Math.min(leastAheadMicros, provenAheadMicros) : leastAheadMicros);
     }
 
     /** The latest that the cluster's clock can have shown while the trader's showed this. */

@@ -22,6 +22,7 @@ import io.crossvenue.core.plan.Planner;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 
 /** Turns what is left of an order's amount into a size for one round, which is then planned like any other. It changes nothing. */
 record Spending(Proposals proposals, Liquidity liquidity, Colleagues colleagues) {
@@ -64,11 +65,9 @@ record Spending(Proposals proposals, Liquidity liquidity, Colleagues colleagues)
         return Sizes.valueMicros(terms.limit(), Offer.size(legs)) - Offer.surplusMicros(legs, terms);
     }
 
-    /** Whether the limits on size and position leave a new order no more than this, though money is left. */
+    /** Whether the limits on size and position leave a new order no more than this. */
     boolean isCapped(Taker taker, List<Offer> legs) {
-        Terms terms = taker.terms();
-        return room(taker) - Offer.size(legs) < Sizes.ONE
-                && terms.amountMicros() - costMicros(legs, terms) >= Sizes.valueMicros(terms.limit(), Sizes.ONE);
+        return room(taker) - Offer.size(legs) < Sizes.ONE;
     }
 
     private List<Offer> offers(Taker taker, long micros, long room) {
@@ -97,20 +96,61 @@ record Spending(Proposals proposals, Liquidity liquidity, Colleagues colleagues)
             return false;
         }
         Terms terms = order.terms();
-        long micros = terms.amountMicros() - order.spentMicros();
+        return buysNothing(
+                terms.amountMicros() - order.spentMicros(),
+                liquidity.books(order),
+                terms,
+                List.of(),
+                () -> leastCostLikeLastFill(order));
+    }
+
+    /** The same for a new order, once it had taken these legs. */
+    boolean wouldBeUsedUp(Taker taker, List<Offer> legs) {
+        Terms terms = taker.terms();
+        return !legs.isEmpty()
+                && buysNothing(
+                        terms.amountMicros() - costMicros(legs, terms),
+                        liquidity.books(taker.contract(), terms),
+                        terms,
+                        legs,
+                        () -> leastCostLikeLastLevel(legs.get(legs.size() - 1)));
+    }
+
+    /** @param taken size that the books still show, though the order has had it */
+    private boolean buysNothing(long micros, List<Book> books, Terms terms, List<Offer> taken, LongSupplier lastCost) {
         boolean shown = false;
-        for (Book book : liquidity.books(order)) {
-            if (liquidity.showsWithinLimit(book, terms)) {
+        for (Book book : books) {
+            Ladder ladder = book.side(terms.yesSide().opposite());
+            int rank = rankAfter(taken, book, ladder);
+            if (rank < ladder.depth() && liquidity.mayBeWithinLimit(book, terms, ladder.price(rank))) {
                 shown = true;
                 long least = least(liquidity.rules(book));
-                int price = bestPrice(book, terms);
+                int price = Outcome.YES.price(ladder.price(rank), terms.outcome());
                 if (Sizes.valueMicros(price, least) <= micros
                         && Sizes.valueMicros(worst(book, terms).each(price, least), least) <= micros) {
                     return false;
                 }
             }
         }
-        return shown || micros < leastCostLikeLastFill(order);
+        return shown || micros < lastCost.getAsLong();
+    }
+
+    private static int rankAfter(List<Offer> taken, Book book, Ladder ladder) {
+        long size = 0;
+        for (Offer leg : taken) {
+            size += leg.book().equals(book) ? leg.size() : 0;
+        }
+        int rank = 0;
+        while (size > 0 && rank < ladder.depth() && size >= ladder.size(rank)) {
+            size -= ladder.size(rank++);
+        }
+        return rank;
+    }
+
+    private static long leastCostLikeLastLevel(Offer leg) {
+        return Sizes.totalMicros(
+                leg.levels().get(leg.levels().size() - 1).netMicros(),
+                leg.rules().sizeStep());
     }
 
     /** With nothing on show, what the order last paid stands in, for the least size of that venue. */

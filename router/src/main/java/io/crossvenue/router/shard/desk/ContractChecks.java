@@ -117,6 +117,23 @@ public final class ContractChecks {
                 .map(why -> name + " cannot retire while " + why));
     }
 
+    /** The same for lifting the kill switch of a contract that a pick may have moved from this shard to another. */
+    public void checkNoneLeftBehind(String name) {
+        Desk desk = ahead().desk();
+        if (desk.contract(name) == null || market.keeps(desk, name)) {
+            return;
+        }
+        int shard = ahead().ids().shard();
+        refuseIf(new ContractUse(ahead(), Set.of(name))
+                .unfinished(name)
+                .map(why -> "the kill switch of " + name + " stays on while " + why + " on its old shard, " + shard));
+        refuseIf(new Renaming(ahead().positions())
+                .uncounted(desk).stream()
+                        .filter(held -> held.contract().equals(name))
+                        .map(held -> held.describeUncounted(shard))
+                        .findFirst());
+    }
+
     /** The same for an adjustment that {@link Adjustment#onlyReduces}. If its id has been booked, shard 0 judges it as a repeat. */
     public void checkAdjustment(Adjustment asked) {
         Desk desk = ahead().desk();

@@ -40,7 +40,9 @@ public final class UncountedPositions {
             Kill kill = new Kill(Kill.Scope.CONTRACT, held.contract());
             if (!committed.desk().kills().contains(kill)) {
                 if (!offMicros.containsKey(kill)) {
-                    term.leader.propose(new ShardCommand.Alert(DeskCopies.AUTHOR, held.describeUncounted()));
+                    term.leader.propose(new ShardCommand.Alert(
+                            DeskCopies.AUTHOR,
+                            held.describeUncounted(committed.ids().shard())));
                 }
                 off.put(kill, offMicros.getOrDefault(kill, term.wallMicros()));
             }

@@ -3,6 +3,7 @@ package io.crossvenue.router.shard.history;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.history.HistoryState;
 import io.crossvenue.core.lead.ShardHealth;
+import io.crossvenue.core.ledger.HistoryCommand;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.replication.Membership;
@@ -24,12 +25,16 @@ import org.slf4j.LoggerFactory;
  * the first too, since a restore of the folders that init made looks the same. Where shard 0's own list covers the whole
  * account, that is the search. Elsewhere it logs on as all shards that could have been added, at once. One that has children is
  * added again, and its own check then names and cancels them. Until then shard 0 does not call the venue checked, so no shard trades.
+ *
+ * <p>A refused logon proves nothing. If the account has no session to spare, shard 0 lends its own. If that does not help, only
+ * an operator can end the search: by a waiver, or by the venue's {@code sessions}, beyond which no shard is ever added.
  */
 final class ForgottenShards {
 
     private static final Logger LOG = LoggerFactory.getLogger(ForgottenShards.class);
     private static final long AGAIN_NS = 100 * Time.MILLIS;
     private static final long FAILED_AGAIN_NS = 1_000 * Time.MILLIS;
+    private static final long REFUSED_AGAIN_MAX_NS = 30_000 * Time.MILLIS;
     private static final long ADD_AGAIN_NS = 3_000 * Time.MILLIS;
 
     private final RouterContext context;
@@ -45,6 +50,15 @@ final class ForgottenShards {
 
     /** Whether a probe of the last round had a session, which the venue may be slow to free. */
     private boolean heldASession;
+
+    /** Whether shard 0 has left the venue for this round. */
+    private boolean onLoan;
+
+    /** Or for any round of this search. */
+    private boolean lent;
+
+    /** The last wait after a round that nothing could help, or 0 if a probe has got in since. */
+    private long refusedAgainNs;
 
     ForgottenShards(RouterContext context, LeaderTerm term, RouterSettings.VenueEndpoint venue) {
         this.context = context;
@@ -63,24 +77,30 @@ final class ForgottenShards {
         }
     }
 
-    /**
-     * Runs the task at once, unless a search is due.
-     *
-     * @param listWasWhole shard 0's own list skipped no time
-     */
-    void then(boolean listWasWhole, Runnable done) {
+    /** Runs the task at once, unless a search is due. */
+    void then(Runnable done) {
         if (!isDue()) {
             done.run();
             return;
         }
         long serial = ahead().history().restart().serial();
-        List<Integer> unasked = listWasWhole && venue.guarantees().listsAllShards()
+        List<Integer> unasked = venue.guarantees().listsAllShards()
                 ? List.of()
                 : IntStream.range(0, shardsMax()).boxed().toList();
         search(context.shards(ahead().desk()).count(), unasked, () -> {
             searchedSerial = serial;
-            done.run();
+            onceBack(done);
         });
+    }
+
+    /** Otherwise the desk would open, and refuse its first orders for want of the venue. */
+    private void onceBack(Runnable task) {
+        if (lent && !term.leader.gateway(name).inContact()) {
+            term.after(AGAIN_NS, () -> onceBack(task));
+        } else {
+            lent = false;
+            task.run();
+        }
     }
 
     private boolean isDue() {
@@ -123,20 +143,65 @@ final class ForgottenShards {
         }
     }
 
-    /** A refusal shows that a shard never traded here only if no other probe has just held a session, and the venue takes shard 0's logon. */
     private void conclude(Map<Integer, Finding> findings, Consumer<List<Integer>> then) {
         List<Integer> left = findings.keySet().stream()
-                .filter(shard -> findings.get(shard) == Finding.NO_SESSION || findings.get(shard) == Finding.CUT_SHORT)
+                .filter(shard -> findings.get(shard) != Finding.CHILDREN && findings.get(shard) != Finding.NONE)
                 .toList();
-        boolean allRefused = findings.values().stream().allMatch(Finding.NO_SESSION::equals);
-        boolean refusedForGood =
-                allRefused && !heldASession && term.leader.gateway(name).inContact();
+        boolean allRefused = left.size() == findings.size() && !findings.containsValue(Finding.CUT_SHORT);
+        boolean wasOnLoan = onLoan;
+        boolean mayPass = heldASession || !(onLoan || term.leader.gateway(name).inContact());
         heldASession = !allRefused;
-        if (left.isEmpty() || refusedForGood) {
+        onLoan = false;
+        if (left.isEmpty()) {
+            then.accept(left);
+        } else if (left.size() < findings.size()) {
+            refusedAgainNs = 0;
+            term.after(AGAIN_NS, () -> then.accept(left));
+        } else if (!allRefused || mayPass) {
+            term.after(FAILED_AGAIN_NS, () -> then.accept(left));
+        } else if (findings.containsValue(Finding.NO_ROOM) && !wasOnLoan) {
+            onLoan = term.lendToSearch(name, () -> term.after(AGAIN_NS, () -> then.accept(left)));
+            lent |= onLoan;
+            if (!onLoan) {
+                term.after(FAILED_AGAIN_NS, () -> then.accept(left));
+            }
+        } else {
+            refused(left, then);
+        }
+    }
+
+    /** The venue takes shard 0's logon, and none of these. */
+    private void refused(List<Integer> shards, Consumer<List<Integer>> then) {
+        Integer sessions = venue.sessions();
+        List<Integer> possible = shards.stream()
+                .filter(shard -> sessions == null || shard < sessions)
+                .toList();
+        HistoryState.Restart restart = ahead().history().restart();
+        if (possible.isEmpty()) {
+            then.accept(possible);
+        } else if (!restart.awaited().contains(name)) {
+            if (!restart.nothingRestored()) {
+                term.leader.propose(new HistoryCommand.Unlisted());
+            }
             then.accept(List.of());
         } else {
-            term.after(left.size() < findings.size() ? AGAIN_NS : FAILED_AGAIN_NS, () -> then.accept(left));
+            if (refusedAgainNs == 0) {
+                term.alert(name, whatEndsTheWait(possible));
+            }
+            refusedAgainNs = Math.min(Math.max(FAILED_AGAIN_NS, 2 * refusedAgainNs), REFUSED_AGAIN_MAX_NS);
+            term.after(refusedAgainNs, () -> then.accept(possible));
         }
+    }
+
+    private String whatEndsTheWait(List<Integer> shards) {
+        return "takes no logon as shards " + shards
+                + ", so the cluster cannot tell whether a restore forgot one of them,"
+                + " and takes no order. If the account has never had more than " + shards.get(0)
+                + " order sessions, set"
+                + " 'sessions: " + shards.get(0)
+                + "' for this venue in the cluster's file, and no start will wait for this"
+                + " again. To go on now: crossvenue admin waive " + name
+                + ", with --nothing-restored if every router started on its own current data";
     }
 
     private void seen(int shard) {

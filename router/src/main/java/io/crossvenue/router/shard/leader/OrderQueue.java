@@ -169,6 +169,14 @@ public final class OrderQueue<T> {
         return rushing.size() > limits.inFlood() && time.nowNs() - backlogBeganNs <= BACKLOG_MAX_NS;
     }
 
+    /** For how long the next order has waited. A flood's queue is kept short, so it counts as the longest wait. */
+    public long waitNs() {
+        long nowNs = time.nowNs();
+        return flooded(nowNs)
+                ? waitMaxNs()
+                : size() == 0 ? 0 : nowNs - nextQueue().first().sinceNs;
+    }
+
     private void add(Waiting<T> order) {
         RoundRobin<Waiting<T>> queue = order.contract.equals(rushContract) ? rushing : waiting;
         queue.add(offered <= limits.backlog() ? EVERYONE : order.trader, order);

@@ -18,6 +18,9 @@ public final class SlowLeader {
     private static final int TERM_SECONDS_MAX = 300;
     private static final long SUCCESSOR_DIALS_NS = 300 * Time.MILLIS;
 
+    /** An overloaded router's threads are late by about this much, so orders wait before they even reach its queue. */
+    private static final long OVERLOADED_WAIT_NS = 50 * Time.MILLIS;
+
     private final RouterContext context;
     private final VenueReach reach;
     private final SpeedRanking ranking = new SpeedRanking();
@@ -42,9 +45,13 @@ public final class SlowLeader {
             Map<Integer, SpeedMessage.Figures> figures,
             List<Integer> replicas,
             @Nullable LeaderTerm term,
+            long orderWaitNs,
             Replica replica) {
-        // An overloaded leader's figures show its load, which would follow the lead.
-        ranking.add(term != null && replica.isOverloaded(self()) ? withoutOwn(figures) : figures, replicas);
+        boolean overloaded = term != null && replica.isOverloaded(self());
+        ranking.add(
+                overloaded ? withoutOwnLinks(figures) : figures,
+                replicas,
+                Math.max(orderWaitNs, overloaded ? OVERLOADED_WAIT_NS : 0));
         secondsLed = term == null ? 0 : secondsLed + 1;
         Optional<String> reason = ranking.reasonToLeave(self());
         if (term == null
@@ -66,10 +73,13 @@ public final class SlowLeader {
         term.whenCommitted(() -> term.after(SUCCESSOR_DIALS_NS, replica::handOverToFitter));
     }
 
-    private Map<Integer, SpeedMessage.Figures> withoutOwn(Map<Integer, SpeedMessage.Figures> figures) {
-        Map<Integer, SpeedMessage.Figures> others = new TreeMap<>(figures);
-        others.remove(self());
-        return others;
+    /** An overloaded leader's round trips show its load, which would follow the lead. Without them, only its processors count. */
+    private Map<Integer, SpeedMessage.Figures> withoutOwnLinks(Map<Integer, SpeedMessage.Figures> figures) {
+        Map<Integer, SpeedMessage.Figures> kept = new TreeMap<>(figures);
+        kept.computeIfPresent(
+                self(),
+                (self, own) -> new SpeedMessage.Figures(Map.of(), 0, Map.of(), 0, own.processors(), own.stance()));
+        return kept;
     }
 
     private int self() {

@@ -1,6 +1,7 @@
 package io.crossvenue.router.shard.reads;
 
 import io.crossvenue.core.RefusalCode;
+import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.ledger.LastMarket;
 import io.crossvenue.core.money.Dollars;
@@ -19,18 +20,25 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Values traders' positions for the limit on daily loss. The shard's thread only freezes them and looks up each contract's mark once. */
 final class ProfitReads {
+    /** A replica that has just started waits this long for its feeds. Otherwise a day could open at last night's prices. */
+    private static final long FEEDS_NS = 10_000 * Time.MILLIS;
+
     private final Loop loop;
     private final Executor worker;
     private final CommittedLedger committed;
     private final ToLongFunction<String> marks;
+    private final Predicate<String> awaitsPrices;
     /** A loss must not vanish with its market's bids or its feed. */
     private final Map<String, Long> lastMarks = new HashMap<>();
 
     private int prunedAtSize;
+    private @Nullable Long firstReadNs;
 
     private record Held(String trader, PositionView view) {
         List<String> contracts() {
@@ -38,11 +46,17 @@ final class ProfitReads {
         }
     }
 
-    ProfitReads(Loop loop, Executor worker, CommittedLedger committed, ToLongFunction<String> marks) {
+    ProfitReads(
+            Loop loop,
+            Executor worker,
+            CommittedLedger committed,
+            ToLongFunction<String> marks,
+            Predicate<String> awaitsPrices) {
         this.loop = loop;
         this.worker = worker;
         this.committed = committed;
         this.marks = marks;
+        this.awaitsPrices = awaitsPrices;
     }
 
     void show(Caller caller, Call.ShowProfits call) {
@@ -50,6 +64,8 @@ final class ProfitReads {
                 .map(trader -> new Held(trader, committed.positions(trader)))
                 .toList();
         Desk desk = committed.desk();
+        firstReadNs = firstReadNs == null ? Long.valueOf(loop.nowNs()) : firstReadNs;
+        boolean patient = loop.nowNs() - firstReadNs < FEEDS_NS;
         if (lastMarks.size() > 2 * prunedAtSize) {
             lastMarks.keySet().removeIf(contract -> desk.contract(contract) == null);
             prunedAtSize = lastMarks.size();
@@ -61,7 +77,15 @@ final class ProfitReads {
             Map<String, Long> found = new HashMap<>();
             loop.execute(() -> loop.inSlices(() -> {
                 if (left.hasNext()) {
-                    found.computeIfAbsent(left.next(), this::lastKnownMark);
+                    String contract = left.next();
+                    found.put(contract, lastKnownMark(contract));
+                    if (patient && !lastMarks.containsKey(contract) && awaitsPrices.test(contract)) {
+                        caller.tell(new Notice.Refused(
+                                caller.id(),
+                                RefusalCode.UNAVAILABLE,
+                                "this router has yet to hear a price of " + contract));
+                        return false;
+                    }
                     return true;
                 }
                 worker.execute(() -> {
