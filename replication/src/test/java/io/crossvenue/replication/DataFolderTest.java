@@ -64,11 +64,11 @@ class DataFolderTest {
 
     @Test
     void aFolderOfALaterReleaseIsRefusedWithNoAdviceToDeleteAnything() {
-        byte[] later = "crossvenue data folder, version 8\n".getBytes(StandardCharsets.UTF_8);
+        byte[] later = "crossvenue data folder, version 9\n".getBytes(StandardCharsets.UTF_8);
         WholeFiles.replace(host.disk(), Cluster.DATA, "identity", later);
 
         assertThatThrownBy(() -> open(FIRST, Cluster.WITNESSES))
-                .hasMessage("/data was written by a later release, in version 8 of the format."
+                .hasMessage("/data was written by a later release, in version 9 of the format."
                         + " Start this router with that release.");
     }
 

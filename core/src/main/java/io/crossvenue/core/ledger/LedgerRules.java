@@ -9,9 +9,10 @@ public enum LedgerRules {
     FROM_0_4,
     FROM_0_5,
     FROM_0_6,
-    FROM_0_7;
+    FROM_0_7,
+    FROM_0_7_1;
 
-    public static final LedgerRules CURRENT = FROM_0_7;
+    public static final LedgerRules CURRENT = FROM_0_7_1;
 
     public boolean atLeast(LedgerRules other) {
         return compareTo(other) >= 0;

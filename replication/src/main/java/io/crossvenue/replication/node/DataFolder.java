@@ -30,7 +30,7 @@ final class DataFolder implements AutoCloseable {
     private static final String IDENTITY = "identity";
     private static final String PLACEMENT = "placement";
     private static final String HEADING = "crossvenue data folder, version ";
-    private static final int VERSION = 7;
+    private static final int VERSION = 8;
     private static final int FIRST_CHECKED_VERSION = 4;
     private static final Pattern REPLACEMENT =
             Pattern.compile("replaced router ([0-9]{1,2}): seat ([0-9]{1,18}) at (.+)\n");

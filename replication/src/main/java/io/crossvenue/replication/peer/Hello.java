@@ -36,7 +36,7 @@ record Hello(
     static final int BYTES_MAX = 2048;
     private static final int MAGIC = 0x43565052; // CVPR
     /** Of every message between routers' replicas. Routers of different versions do not link. */
-    private static final int VERSION = 8;
+    private static final int VERSION = 9;
 
     byte[] encode() {
         return BinaryFields.write(BYTES_MAX, bytes -> {
