@@ -77,7 +77,7 @@ abstract class ReleasedFolders {
         assertThat(StandardCharsets.UTF_8
                         .decode(WholeFiles.read(disk, config.dataDir(0).resolve("identity")))
                         .toString())
-                .startsWith("crossvenue data folder, version 7\n");
+                .startsWith("crossvenue data folder, version 8\n");
         return routers;
     }
 
