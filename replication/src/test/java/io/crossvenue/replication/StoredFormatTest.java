@@ -38,6 +38,6 @@ class StoredFormatTest {
                         .decode(WholeFiles.read(cluster.host(0).disk(), Cluster.DATA.resolve("identity")))
                         .toString())
                 .as("so that the release that wrote it now refuses it")
-                .startsWith("crossvenue data folder, version 7\n");
+                .startsWith("crossvenue data folder, version 8\n");
     }
 }
