@@ -83,6 +83,15 @@ class LossLimitTest {
     }
 
     @Test
+    void aZoneThatTheJdkLacksHaltsNoRouter() {
+        limitAnn();
+        change(new DeskChange.SetLimits("", Limits.DEFAULT.with(new TradingDay(0, "Mars/Olympus"))));
+        routers.runFor(3_000);
+
+        assertThat(routers.trade("after", 10).status()).isEqualTo(Status.FILLED);
+    }
+
+    @Test
     void eachDayCountsAfresh() {
         limitAnn();
         lose("C0", 400);

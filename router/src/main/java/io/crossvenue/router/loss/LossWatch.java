@@ -10,18 +10,22 @@ import io.crossvenue.replication.Placement;
 import io.crossvenue.replication.peer.Peers;
 import io.crossvenue.router.front.ClusterFront;
 import java.nio.file.Path;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Checks each limited trader's loss once a second, and reads the other traders' profits once a day, in case they get a
  * limit. Every router does so, so that no lost router takes with it what is known of a shard which is away.
  */
 public final class LossWatch {
+    private static final Logger LOG = LoggerFactory.getLogger(LossWatch.class);
     private static final long EVERY_NS = 1_000 * Time.MILLIS;
     private static final long MINUTE_MICROS = 60_000_000;
     private static final long RETRY_NS = 20 * Time.MILLIS;
@@ -84,6 +88,12 @@ public final class LossWatch {
     }
 
     private void check() {
+        String zone = desk.limits().day().zone();
+        if (!ZoneId.getAvailableZoneIds().contains(zone)) {
+            LOG.error("ALERT: this router's JDK lacks the time zone {}, so it checks no daily loss", zone);
+            checkIn(MINUTE_MICROS * 1_000);
+            return;
+        }
         LossRule rule = LossRule.at(loop.wallMicros(), desk);
         if (rule.dayMicros() != listedDayMicros) {
             listedDayMicros = rule.dayMicros();
