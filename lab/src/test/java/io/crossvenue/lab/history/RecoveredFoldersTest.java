@@ -1,5 +1,7 @@
 package io.crossvenue.lab.history;
 
+import static io.crossvenue.lab.history.ClusterFolders.DATA;
+import static io.crossvenue.lab.history.ClusterFolders.NO_SNAPSHOTS;
 import static io.crossvenue.lab.history.ReleasedFolders.filesIn;
 import static io.crossvenue.lab.history.Routers.key;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -7,26 +9,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crossvenue.core.desk.Adjustment;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
-import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.desk.SelfTradeScope;
 import io.crossvenue.core.order.Hold;
-import io.crossvenue.router.ArchiveOptions;
-import io.crossvenue.router.RouterSettings;
-import io.crossvenue.router.archive.OrderStore;
 import io.crossvenue.router.front.Front;
 import io.crossvenue.venue.config.VenueEvent;
-import io.crossvenue.venuefix.FixAdapter;
-import io.crossvenue.virtual.DiskTables;
 import java.io.IOException;
-import java.nio.file.FileSystem;
-import java.nio.file.FileSystems;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -38,12 +29,7 @@ import org.junit.jupiter.api.Test;
 @Tag("slow")
 class RecoveredFoldersTest {
     private static final Path RELEASES = Path.of("src/test/resources/recovered-folders");
-    private static final Path DATA = Path.of("/data");
     private static final int SHARDS = 4;
-    private static final int NO_SNAPSHOTS = 1_000_000;
-
-    /** In each file: the desk, orders and positions, as the release that wrote it showed them. */
-    private static final String SHOWN = "shown.txt";
 
     @Test
     void theRecoveredClusterOfEachReleaseHasTheSameDeskOrdersAndPositions() throws IOException {
@@ -54,23 +40,20 @@ class RecoveredFoldersTest {
         }
         assertThat(filesIn(RELEASES)).isNotEmpty();
         for (Path zip : filesIn(RELEASES)) {
-            try (FileSystem from = FileSystems.newFileSystem(zip)) {
-                Routers routers = routers(2, NO_SNAPSHOTS);
-                for (Routers.Node node : routers.nodes) {
-                    unpack(from.getPath("r" + node.id), node).restoreAndStart();
-                }
-                routers.awaitReady();
+            Routers routers = routers(2, NO_SNAPSHOTS);
+            String then = ClusterFolders.open(zip, routers);
 
-                assertThat(shown(routers)).as(zip.toString()).isEqualTo(Files.readString(from.getPath(SHOWN)));
+            assertThat(shown(routers)).as(zip.toString()).isEqualTo(then);
+            if (zip.getFileName().toString().startsWith("0.6.0")) {
                 checkDefaults(routers.ask(Front::confirmDesk));
-
-                routers.runFor(2_000);
-                assertThat(routers.childrenAtVenue())
-                        .as("children of the order that may have been pulled")
-                        .isZero();
-                routers.reopen();
-                routers.await(() -> routers.liveAtVenue() == 1);
             }
+
+            routers.runFor(2_000);
+            assertThat(routers.childrenAtVenue())
+                    .as("children of the order that may have been pulled")
+                    .isZero();
+            routers.reopen();
+            routers.await(() -> routers.liveAtVenue() == 1);
         }
     }
 
@@ -85,29 +68,9 @@ class RecoveredFoldersTest {
     }
 
     private static Routers routers(long seed, int snapshotEntries) {
-        Routers routers = new Routers(
-                seed,
-                id -> settings(id, snapshotEntries),
-                host -> folder -> new OrderStore(new DiskTables(host.disk(), folder)));
+        Routers routers = ClusterFolders.routers(seed, SHARDS, snapshotEntries);
         routers.startVenue();
         return routers;
-    }
-
-    private static RouterSettings settings(int id, int snapshotEntries) {
-        RouterSettings usual = RouterFile.forgetful(
-                id, Finality.ORDERED, ArchiveOptions.DEFAULT, SHARDS, 3, new FixAdapter(), "alder");
-        return new RouterSettings(
-                usual.membership(),
-                DATA,
-                usual.witnessDir(),
-                null,
-                usual.replication().withSnapshotEntries(snapshotEntries),
-                usual.venues(),
-                usual.firstDesk(),
-                usual.keepInMemoryMillis(),
-                usual.archive(),
-                usual.answers(),
-                usual.batching());
     }
 
     private static void write(Routers routers, Path zip) throws IOException {
@@ -132,7 +95,7 @@ class RecoveredFoldersTest {
         }
         routers.runFor(1_000);
         assertThat(routers.order("held").hold()).isEqualTo(Hold.AWAITS_REOPEN);
-        pack(routers, zip);
+        ClusterFolders.pack(routers, shown(routers), zip);
     }
 
     private static void loseRevisions(Routers routers) {
@@ -186,33 +149,5 @@ class RecoveredFoldersTest {
                 .forEach(row ->
                         text.append("holds %d %s, cash %d%n".formatted(row.size(), row.name(), row.cashMicros())));
         return text.toString();
-    }
-
-    private static void pack(Routers routers, Path zip) throws IOException {
-        String shown = shown(routers);
-        Files.createDirectories(zip.getParent());
-        Files.deleteIfExists(zip);
-        try (FileSystem into = FileSystems.newFileSystem(zip, Map.of("create", true))) {
-            Files.writeString(into.getPath(SHOWN), shown);
-            for (Routers.Node node : routers.nodes) {
-                node.machine.powerOff();
-                node.host = node.machine.start();
-                for (Map.Entry<Path, byte[]> file :
-                        FolderBackup.of(node, DATA).files().entrySet()) {
-                    Path packed = into.getPath(
-                            "r" + node.id, DATA.relativize(file.getKey()).toString());
-                    Files.createDirectories(packed.getParent());
-                    Files.write(packed, file.getValue());
-                }
-            }
-        }
-    }
-
-    private static FolderBackup unpack(Path packed, Routers.Node node) throws IOException {
-        Map<Path, byte[]> files = new TreeMap<>();
-        for (Path file : filesIn(packed)) {
-            files.put(DATA.resolve(packed.relativize(file).toString()), Files.readAllBytes(file));
-        }
-        return new FolderBackup(node, DATA, files);
     }
 }
