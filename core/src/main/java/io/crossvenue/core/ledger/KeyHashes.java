@@ -2,11 +2,10 @@ package io.crossvenue.core.ledger;
 
 import io.crossvenue.core.Fingerprint;
 import io.crossvenue.core.order.OrderKey;
-import java.util.function.LongConsumer;
 
 /**
  * One trader's order numbers by the hashes of their keys, in one array with linear probing. A hash only suggests an
- * order, so whoever searches must check the order's own keys.
+ * order, so whoever searches must check the order's own keys. Each step is as slow as its hash is common.
  */
 final class KeyHashes {
     private static final int CAPACITY_MIN = 4;
@@ -38,15 +37,6 @@ final class KeyHashes {
             }
         }
         return found;
-    }
-
-    /** Gives every number with this hash, in no order. */
-    void forEach(long hash, LongConsumer numbers) {
-        for (int at = home(hash); pairs[at + 1] != 0; at = next(at)) {
-            if (pairs[at] == hash) {
-                numbers.accept(pairs[at + 1]);
-            }
-        }
     }
 
     void add(long hash, long number) {

@@ -1,6 +1,7 @@
 package io.crossvenue.core.ledger;
 
 import io.crossvenue.core.Fingerprint;
+import io.crossvenue.core.order.ChildList;
 import io.crossvenue.core.order.Holders;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.PositionKey;
@@ -8,23 +9,26 @@ import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** One broker's open orders by position, so that a customer's close visits only that customer's, even just after a takeover. */
+/**
+ * One broker's open orders that have unsettled children, by position. A customer's close then visits only that customer's, even
+ * just after a takeover.
+ */
 final class OpenOrdersOfCustomers {
     private final OrderTable table;
-    private final KeyHashes byPosition;
+    private final NumbersByHash byPosition;
 
-    /** Of the positions that a close has asked about, until an order of theirs ends and leaves no child. */
+    /** Of the positions that a close has asked about, until no child is left. */
     private final Map<PositionKey, UnsettledChildren> unsettled = new HashMap<>();
 
     OpenOrdersOfCustomers(OrderTable table) {
         this.table = table;
-        byPosition = new KeyHashes();
+        byPosition = new NumbersByHash();
     }
 
     /** It copies one array, and visits no order. */
     OpenOrdersOfCustomers(OrderTable table, OpenOrdersOfCustomers other) {
         this.table = table;
-        byPosition = new KeyHashes(other.byPosition);
+        byPosition = new NumbersByHash(other.byPosition);
     }
 
     UnsettledChildren unsettled(PositionKey position) {
@@ -44,19 +48,24 @@ final class OpenOrdersOfCustomers {
     }
 
     void put(@Nullable Order old, Order order) {
-        boolean wasOpen = old != null && !old.isFinal();
-        if (wasOpen && order.isFinal()) {
+        boolean had = old != null && hasChildOut(old);
+        boolean has = hasChildOut(order);
+        if (had && !has) {
             byPosition.remove(hash(order), order.number());
-        } else if (!wasOpen && !order.isFinal()) {
+        } else if (has && !had) {
             byPosition.add(hash(order), order.number());
         }
         UnsettledChildren totals = unsettled.isEmpty() ? null : unsettled.get(PositionKey.of(order));
         if (totals != null) {
             totals.put(old, order);
-            if (order.isFinal() && totals.isEmpty()) {
+            if (totals.isEmpty()) {
                 unsettled.remove(PositionKey.of(order));
             }
         }
+    }
+
+    private static boolean hasChildOut(Order order) {
+        return !order.isFinal() && !ChildList.allSettled(order.children());
     }
 
     private static long hash(Order order) {

@@ -36,6 +36,10 @@ final class SortedLongs {
         return LongStream.iterate(next.applyAsLong(from), key -> key != NONE, next);
     }
 
+    boolean isEmpty() {
+        return used == holes;
+    }
+
     long get(long key) {
         int place = search(key);
         return place < 0 ? NONE : values[place];

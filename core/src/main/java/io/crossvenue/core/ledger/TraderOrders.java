@@ -51,8 +51,8 @@ public final class TraderOrders {
     /** Null unless the trader has had an order as a broker. */
     private @Nullable OpenOrdersOfCustomers customers;
 
-    /** The open orders that name each lease. Null until one of the trader's leases first lapses. */
-    private @Nullable Map<String, SortedLongs> byLease;
+    /** The open orders that name each lease. Null until one does. */
+    private @Nullable NumbersByKey<String> byLease;
 
     TraderOrders(OrderTable table, int trader) {
         this.trader = trader;
@@ -71,6 +71,7 @@ public final class TraderOrders {
         shared = true;
         other.shared = true;
         customers = other.customers == null ? null : new OpenOrdersOfCustomers(table, other.customers);
+        byLease = other.byLease == null ? null : new NumbersByKey<>(other.byLease);
         exposures = other.exposures == null ? null : other.exposures.copy();
     }
 
@@ -114,27 +115,19 @@ public final class TraderOrders {
         if (lease.isEmpty()) {
             return openAbove(number);
         }
-        if (byLease == null) {
-            byLease = new HashMap<>();
-            below(Long.MAX_VALUE, true).forEach(this::indexLease);
-        }
-        SortedLongs leased = byLease.get(lease);
-        return leased == null ? SortedLongs.NONE : leased.keyAbove(number, state -> true);
+        return byLease == null ? SortedLongs.NONE : byLease.above(lease, number);
     }
 
     private void indexLease(Order order) {
         String lease = order.terms().options().lease();
-        if (byLease == null || lease.isEmpty()) {
+        if (lease.isEmpty()) {
             return;
         }
-        SortedLongs leased = byLease.computeIfAbsent(lease, first -> new SortedLongs());
+        byLease = byLease == null ? new NumbersByKey<>() : byLease;
         if (order.isFinal()) {
-            leased.remove(order.number());
+            byLease.remove(lease, order.number());
         } else {
-            leased.put(order.number(), OPEN);
-        }
-        if (leased.keyAbove(0, state -> true) == SortedLongs.NONE) {
-            byLease.remove(lease);
+            byLease.add(lease, order.number());
         }
     }
 

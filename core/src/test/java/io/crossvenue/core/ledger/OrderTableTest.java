@@ -2,11 +2,9 @@ package io.crossvenue.core.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crossvenue.core.ChangeDate;
 import io.crossvenue.core.format.ByteWriter;
 import io.crossvenue.core.format.OrderFormat;
 import io.crossvenue.core.order.Amendment;
-import io.crossvenue.core.order.Arrival;
 import io.crossvenue.core.order.GrowingList;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderKey;
@@ -15,8 +13,6 @@ import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
-import io.crossvenue.core.order.Timeline;
-import io.crossvenue.core.order.Trimmed;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -176,37 +172,7 @@ class OrderTableTest {
     }
 
     private Order order(long itsNumber, OrderKey key, List<Amendment> amendments, Status status) {
-        return new Order(
-                "X" + itsNumber,
-                itsNumber,
-                key,
-                TERMS,
-                TERMS,
-                amendments,
-                null,
-                null,
-                false,
-                9,
-                status,
-                List.of(),
-                List.of(),
-                Arrival.UNSEEN,
-                List.of(),
-                0,
-                0,
-                ++version,
-                List.of(),
-                null,
-                null,
-                Timeline.NONE,
-                List.of(),
-                Trimmed.NONE,
-                ChangeDate.NONE,
-                0,
-                false,
-                null,
-                false,
-                null);
+        return PlainOrderTable.order(itsNumber, ++version, key, TERMS, amendments, List.of(), status);
     }
 
     private void put(Order order) {
