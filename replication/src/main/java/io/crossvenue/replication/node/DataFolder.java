@@ -34,7 +34,7 @@ final class DataFolder implements AutoCloseable {
     private static final int FIRST_CHECKED_VERSION = 4;
     private static final Pattern REPLACEMENT =
             Pattern.compile("replaced router ([0-9]{1,2}): seat ([0-9]{1,18}) at (.+)\n");
-    private static final Pattern CONTENTS = Pattern.compile(HEADING + "(?<version>[1-8])\ncluster (?<cluster>"
+    private static final Pattern CONTENTS = Pattern.compile(HEADING + "(?<version>[1-9][0-9]{0,8})\ncluster (?<cluster>"
             + Identity.PATTERN + ")\n(?<place>.*)\nseat (?<seat>[0-9]{1,18})\n(?:peers (?<peers>.+)\n)?(?:"
             + REPLACEMENT + ")*(?<check>check [0-9a-f]{8}\n)?");
 
