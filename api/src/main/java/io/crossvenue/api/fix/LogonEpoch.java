@@ -5,20 +5,27 @@ import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.order.FixOrigin;
 import io.crossvenue.core.session.SessionEpoch;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Gives a connection's calls their epoch, and raises it when a final answer must leave an unanswered call behind. */
 final class LogonEpoch {
     private final Consumer<String> superseded;
+    private final BooleanSupplier keyValid;
     private SessionEpoch current;
     /** A call with the current epoch has gone unanswered, and may still reach a leader. */
     private boolean inDoubt;
 
     /** @param superseded ends the session, for the reason given, once a shard has seen a later Logon */
-    LogonEpoch(SessionEpoch first, Consumer<String> superseded) {
+    LogonEpoch(SessionEpoch first, Consumer<String> superseded, BooleanSupplier keyValid) {
+        this.keyValid = keyValid;
         current = first;
         this.superseded = superseded;
+    }
+
+    static Refusal keyRevoked() {
+        return new Refusal(Refusal.Kind.NOT_ALLOWED, "the key has been revoked");
     }
 
     FixOrigin.SessionLogon logon() {
@@ -48,6 +55,11 @@ final class LogonEpoch {
 
     @SuppressWarnings("FutureReturnValueIgnored")
     private <T> void attempt(Function<SessionEpoch, CompletableFuture<T>> call, CompletableFuture<T> result) {
+        // A search or a repeat can outlast its session, and so the key.
+        if (!keyValid.getAsBoolean()) {
+            result.completeExceptionally(keyRevoked());
+            return;
+        }
         SessionEpoch used = current;
         // Unlike whenComplete, handle gives a failure no stack trace, and a flood is mostly refusals.
         call.apply(used).handle((answer, failure) -> {

@@ -123,8 +123,7 @@ final class MassCancels {
                 .thenCompose(date -> cancel.session.keyValid().getAsBoolean()
                         ? front.cancelAll(cancel.orders, cancel.name, cancel.behind, timing.dated(date))
                                 .thenApply(saved -> true)
-                        : CompletableFuture.<Boolean>failedFuture(
-                                new Refusal(Refusal.Kind.NOT_ALLOWED, "the key has been revoked")))
+                        : CompletableFuture.<Boolean>failedFuture(LogonEpoch.keyRevoked()))
                 .whenComplete((saved, failure) -> {
                     Refusal refusal = failure == null ? null : ClusterRequests.refusalIn(failure);
                     if (refusal != null && ClusterRequests.passing(refusal) && refusal.code() != RefusalCode.HELD_UP) {

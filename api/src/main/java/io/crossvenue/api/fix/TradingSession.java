@@ -112,7 +112,7 @@ final class TradingSession implements Front.StreamListener {
                 checkpoints,
                 new ResentReplacements(tasks.session().traderClock(), front.clockMicros()),
                 new ReplayRefusals(checkpoints),
-                new OrderFinder(front, viewer, new LogonEpoch(epoch, superseded), own),
+                new OrderFinder(front, viewer, new LogonEpoch(epoch, superseded, keyValid), own),
                 new RequestDates(
                         connections.apiThread.readClock().line(),
                         tasks.session().traderClock(),

@@ -35,19 +35,19 @@ record ContractRouting(ShardClients clients, DeskView view, DeskCalls deskCalls,
      * listed on another shard, so each shard that may have had it is asked first.
      */
     <T> CompletableFuture<T> entering(
-            OrderKey key, @Nullable Terms terms, Timing timing, IntFunction<CompletableFuture<T>> request) {
+            KeyCheck by, OrderKey key, @Nullable Terms terms, Timing timing, IntFunction<CompletableFuture<T>> request) {
         int known = view.shards().find(key.contract());
         if (known != Shards.UNKNOWN && !anyToAsk(key.contract(), known)) {
             return request.apply(known);
         }
         return about(key.contract(), shard -> {
             CompletableFuture<?> safe = Futures.orElse(
-                    askOthers(shard, key, terms, timing),
+                    askOthers(shard, by, key, terms, timing),
                     refusal -> Futures.orElse(
                             // A repeat of an order that its present shard has is safe, whatever the others say.
                             dispatch.read(
                                     shard,
-                                    key.trader(),
+                                    by,
                                     new Call.Get(key.trader(), new OrderRef.ByKey(key)),
                                     ShardReads.CONFIRMED,
                                     List::of),
@@ -57,7 +57,7 @@ record ContractRouting(ShardClients clients, DeskView view, DeskCalls deskCalls,
     }
 
     /** For a request about an order that should exist. It is called unknown only once no other shard may have had it. */
-    <T> CompletableFuture<T> finding(OrderKey key, IntFunction<CompletableFuture<T>> request) {
+    <T> CompletableFuture<T> finding(KeyCheck by, OrderKey key, IntFunction<CompletableFuture<T>> request) {
         return about(
                 key.contract(),
                 shard -> !anyToAsk(key.contract(), shard)
@@ -67,21 +67,21 @@ record ContractRouting(ShardClients clients, DeskView view, DeskCalls deskCalls,
                                 refusal -> refusal.kind() != Refusal.Kind.NOT_FOUND
                                         ? CompletableFuture.failedFuture(refusal)
                                         : Futures.then(
-                                                neverHad(shard, key),
+                                                neverHad(shard, by, key),
                                                 none -> CompletableFuture.failedFuture(refusal))));
     }
 
     /** Fails unless it is known that no shard but this one has had the order. */
-    CompletableFuture<?> neverHad(int shard, OrderKey key) {
-        return askOthers(shard, key, null, Timing.NONE);
+    CompletableFuture<?> neverHad(int shard, KeyCheck by, OrderKey key) {
+        return askOthers(shard, by, key, null, Timing.NONE);
     }
 
-    private CompletableFuture<List<Notice>> askOthers(int shard, OrderKey key, @Nullable Terms terms, Timing timing) {
+    private CompletableFuture<List<Notice>> askOthers(int shard, KeyCheck by, OrderKey key, @Nullable Terms terms, Timing timing) {
         Call check = new Call.CheckNeverHad(key, terms);
         return Futures.all(IntStream.range(0, clients.founded())
                 .filter(other -> mustAsk(other, key.contract(), shard))
                 .mapToObj(other -> Futures.orElse(
-                        dispatch.call(other, key.trader(), check, timing, Notice.class),
+                        dispatch.call(other, by, check, timing, Notice.class),
                         refusal -> CompletableFuture.failedFuture(naming(other, key.contract(), refusal))))
                 .toList());
     }

@@ -13,7 +13,6 @@ import io.crossvenue.core.desk.DeskStop;
 import io.crossvenue.core.desk.DeskVersion;
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.desk.Revision;
-import io.crossvenue.core.desk.Trader;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.router.Codec;
 import io.crossvenue.router.call.Call;
@@ -22,7 +21,6 @@ import io.crossvenue.router.call.Notice;
 import io.crossvenue.router.call.Timing;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
@@ -45,9 +43,9 @@ final class DeskCalls {
 
     /** The way to the shards' leaders. */
     interface Leaders {
-        CompletableFuture<Notice.DeskAt> call(int shard, String by, Call call, Timing timing);
+        CompletableFuture<Notice.DeskAt> call(int shard, KeyCheck by, Call call, Timing timing);
 
-        default CompletableFuture<Notice.DeskAt> call(int shard, String by, Call call) {
+        default CompletableFuture<Notice.DeskAt> call(int shard, KeyCheck by, Call call) {
             return call(shard, by, call, Timing.NONE);
         }
     }
@@ -68,7 +66,7 @@ final class DeskCalls {
     }
 
     /** See {@link Front#change}. */
-    CompletableFuture<Desk> change(String by, DeskChange change, Timing timing) {
+    CompletableFuture<Desk> change(KeyCheck by, DeskChange change, Timing timing) {
         try {
             DeskChanges.check(change);
         } catch (Refusal refusal) {
@@ -92,17 +90,17 @@ final class DeskCalls {
 
     private CompletableFuture<?> askEveryShard(Call check) {
         return Futures.all(IntStream.range(0, shards.getAsInt())
-                .mapToObj(shard -> leaders.call(shard, "", check))
+                .mapToObj(shard -> leaders.call(shard, KeyCheck.NONE, check))
                 .toList());
     }
 
-    private CompletableFuture<Desk> deliver(String by, DeskChange change, Timing timing) {
+    private CompletableFuture<Desk> deliver(KeyCheck by, DeskChange change, Timing timing) {
         long token = tokenOf(by, change, timing);
         DeskDelivery delivery = new DeskDelivery(loop, shards, leaders);
         if (DeskStop.fits(change) && shards.getAsInt() > 1) {
             LastWord lastWord = new LastWord(timing, clockMicros.getAsLong());
-            DeskStop stop = new DeskStop(token, by, lastWord.date(), view.desk().revision(), change);
-            delivery.orStraight(stop, timing, () -> checkStop(change, lastWord));
+            DeskStop stop = new DeskStop(token, by.name(), lastWord.date(), view.desk().revision(), change);
+            delivery.orStraight(by, stop, timing, () -> checkStop(change, lastWord));
         }
         return thenOwn(delivery.after(save(token, by, change, timing)));
     }
@@ -122,38 +120,32 @@ final class DeskCalls {
     }
 
     /** Completes once shard 0 has committed the change. */
-    CompletableFuture<Notice.DeskAt> save(String by, DeskChange change, Timing timing) {
+    CompletableFuture<Notice.DeskAt> save(KeyCheck by, DeskChange change, Timing timing) {
         return save(tokenOf(by, change, timing), by, change, timing);
     }
 
     /** A large change goes a slice at a time. */
-    private CompletableFuture<Notice.DeskAt> save(long token, String by, DeskChange change, Timing timing) {
+    private CompletableFuture<Notice.DeskAt> save(long token, KeyCheck by, DeskChange change, Timing timing) {
         if (DeskChanges.fitsOneSlice(change)) {
             return leaders.call(0, by, new Call.Revise(token, change), timing);
         }
         List<DeskChange> slices = DeskChanges.slices(change);
-        Trader author = view.desk().trader(by);
         CompletableFuture<Notice.DeskAt> last =
                 leaders.call(0, by, new Call.StageDesk(token, 0, slices.get(0)), timing);
         for (int index = 1; index < slices.size(); index++) {
             Call next = new Call.StageDesk(token, index, slices.get(index));
             last = last.thenCompose(staged -> leaders.call(0, by, next));
         }
-        return last.thenCompose(staged -> {
-            // The leader looks only for changes to the author's keys of which this router has not heard.
-            if (!Objects.equals(author, view.desk().trader(by))) {
-                throw new Refusal(Kind.UNAVAILABLE, "your keys, role or limits changed while this was being saved");
-            }
-            return leaders.call(0, by, new Call.Revise(token, new DeskChange.Staged(slices.size())), timing.ageless());
-        });
+        return last.thenCompose(staged ->
+                leaders.call(0, by, new Call.Revise(token, new DeskChange.Staged(slices.size())), timing.ageless()));
     }
 
     /** Every repeat of one decision has the same token, at any router, so it is saved only once. */
-    private long tokenOf(String by, DeskChange change, Timing timing) {
+    private long tokenOf(KeyCheck by, DeskChange change, Timing timing) {
         return 1
                 | (timing.statesDecision()
                         ? Fingerprint.of(
-                                Codec.encode(new Revision(0, timing.date().source(), by, 0, change)))
+                                Codec.encode(new Revision(0, timing.date().source(), by.name(), 0, change)))
                         : random.nextLong());
     }
 
@@ -179,7 +171,7 @@ final class DeskCalls {
     }
 
     private CompletableFuture<Desk> askShard0() {
-        return leaders.call(0, "", new Call.ShowDesk())
+        return leaders.call(0, KeyCheck.NONE, new Call.ShowDesk())
                 .thenApply(at -> view.desk())
                 .exceptionallyCompose(away -> confirm());
     }
@@ -192,7 +184,7 @@ final class DeskCalls {
         CompletableFuture<Desk> confirmed = new CompletableFuture<>();
         int shards = this.shards.getAsInt();
         List<CompletableFuture<Notice.DeskAt>> answers = IntStream.range(0, shards)
-                .mapToObj(shard -> leaders.call(shard, "", new Call.ShowDesk()))
+                .mapToObj(shard -> leaders.call(shard, KeyCheck.NONE, new Call.ShowDesk()))
                 .toList();
         List<Refusal> refusals = new ArrayList<>();
         int[] open = {shards};

@@ -51,8 +51,8 @@ final class DeskDelivery {
     }
 
     /** @param check fails with the refusal that shard 0 would give, as far as this front can tell */
-    void orStraight(DeskStop stop, Timing timing, Supplier<CompletableFuture<Void>> check) {
-        stopOthers = () -> askOthers(shard -> leaders.call(shard, stop.by(), new Call.TakeStop(stop, false), timing));
+    void orStraight(KeyCheck by, DeskStop stop, Timing timing, Supplier<CompletableFuture<Void>> check) {
+        stopOthers = () -> askOthers(shard -> leaders.call(shard, has[0] ? by.accepted() : by, new Call.TakeStop(stop, false), timing));
         goStraight = () -> {
             goStraight = () -> {};
             open[0]++;
@@ -83,7 +83,7 @@ final class DeskDelivery {
                     if (saved.equals(DeskVersion.NONE)) {
                         stopOthers.run(); // Shard 0 can make no revision, and has taken it as a stop.
                     } else {
-                        askOthers(shard -> leaders.call(shard, "", new Call.AwaitDesk(at.version())));
+                        askOthers(shard -> leaders.call(shard, KeyCheck.NONE, new Call.AwaitDesk(at.version())));
                     }
                     answered(0);
                 },

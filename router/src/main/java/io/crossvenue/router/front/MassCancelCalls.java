@@ -37,16 +37,16 @@ final class MassCancelCalls {
 
     CompletableFuture<?> cancelAll(OrderSelection orders, RequestName name, TokenRange behind, Timing timing) {
         Call.CancelAll call = new Call.CancelAll(orders, name, behind);
+        KeyCheck by = dispatch.keyOf(orders.trader());
         return orders.contract().isEmpty()
-                ? cancelOn(dispatch::numbers, call, timing)
-                : routing.about(orders.contract(), shard -> cancelOn(() -> List.of(shard), call, timing));
+                ? cancelOn(dispatch::numbers, by, call, timing)
+                : routing.about(orders.contract(), shard -> cancelOn(() -> List.of(shard), by, call, timing));
     }
 
-    private CompletableFuture<Void> cancelOn(Supplier<List<Integer>> asked, Call.CancelAll call, Timing timing) {
-        String trader = call.orders().trader();
+    private CompletableFuture<Void> cancelOn(Supplier<List<Integer>> asked, KeyCheck by, Call.CancelAll call, Timing timing) {
         List<Notice> answers = new ArrayList<>();
         CompletableFuture<?> saved = new ShardTally(
-                        asked, shard -> map(dispatch.call(shard, trader, call, timing, Notice.class), answers::add))
+                        asked, shard -> map(dispatch.call(shard, by, call, timing, Notice.class), answers::add))
                 .outcome();
         CompletableFuture<Void> outcome = new CompletableFuture<>();
         Futures.when(
@@ -75,13 +75,13 @@ final class MassCancelCalls {
                 CompletableFuture<?> unused = shard.calls.call(trader, prolong, timing, Function.identity());
             }
         }
-        ShardTally tally = saveOn(dispatch::numbers, trader, new Call.RenewLease(lease), timing);
+        ShardTally tally = saveOn(dispatch::numbers, dispatch.keyOf(trader), new Call.RenewLease(lease), timing);
         var patience = loop.schedule(lease.ttlMillis() * Time.MILLIS / 4, tally::stopWaiting);
         Futures.when(tally.outcome(), saved -> patience.cancel(), refusal -> patience.cancel());
         return tally.outcome();
     }
 
-    private ShardTally saveOn(Supplier<List<Integer>> asked, String by, Call call, Timing timing) {
+    private ShardTally saveOn(Supplier<List<Integer>> asked, KeyCheck by, Call call, Timing timing) {
         return new ShardTally(asked, shard -> dispatch.call(shard, by, call, timing, Notice.Saved.class));
     }
 }

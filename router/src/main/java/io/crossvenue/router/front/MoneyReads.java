@@ -34,7 +34,7 @@ final class MoneyReads {
     CompletableFuture<CustomerStakes> customerStakes(int shard, String broker, String afterAccount, long sinceMicros) {
         return dispatch.read(
                 shard,
-                "",
+                KeyCheck.NONE,
                 new Call.ShowCustomerStakes(broker, afterAccount, sinceMicros),
                 ShardReads.CONFIRMED,
                 is -> ((Notice.CustomerStakesAre) is).page());
@@ -61,7 +61,7 @@ final class MoneyReads {
     }
 
     private CompletableFuture<Settlements.Run> settlements(int shard, Call.ShowSettlements query) {
-        return dispatch.read(shard, "", query, ShardReads.CONFIRMED, is -> ((Notice.SettlementsAre) is).run());
+        return dispatch.read(shard, KeyCheck.NONE, query, ShardReads.CONFIRMED, is -> ((Notice.SettlementsAre) is).run());
     }
 
     CompletableFuture<List<RemovedSymbols.Row>> removedSymbols() {

@@ -39,64 +39,75 @@ final class OneOrderCalls {
         // Only these are dated by their arrival at this router, and by nothing that their clients say.
         boolean datedHere = timing.date().source() > 0 && timing.epoch() == null;
         long waitedNs = datedHere ? Math.max(0, clock.micros() - timing.date().latestMicros()) * 1_000 : 0;
+        KeyCheck by = dispatch.keyOf(key.trader());
         return routing.entering(
+                by,
                 key,
                 terms,
                 timing,
                 shard -> dispatch.on(
                         shard,
-                        key.trader(),
+                        by,
                         client -> client.change(key.trader(), new Call.Submit(key, terms), timing, waitedNs)));
     }
 
     CompletableFuture<Accepted> closeFor(String operator, OrderKey key, Terms terms, Timing timing) {
+        KeyCheck by = dispatch.keyOf(operator);
         return routing.entering(
-                key, terms, timing, shard -> dispatch.one(shard, operator, new Call.Submit(key, terms), timing));
+                by, key, terms, timing, shard -> dispatch.one(shard, by, new Call.Submit(key, terms), timing));
     }
 
     CompletableFuture<Order> ruleOut(
             SessionEpoch epoch, OrderKey key, @Nullable Terms terms, @Nullable FirstSentOrders own) {
+        KeyCheck by = dispatch.keyOf(key.trader());
         return map(
                 routing.entering(
+                        by,
                         key,
                         null,
                         Timing.NONE,
                         shard -> dispatch.one(
-                                shard, key.trader(), new Call.RuleOut(key, terms, own), Timing.NONE.in(epoch))),
+                                shard, by, new Call.RuleOut(key, terms, own), Timing.NONE.in(epoch))),
                 Accepted::order);
     }
 
     CompletableFuture<Accepted> cancel(Trader viewer, OrderRef order, @Nullable String cancelId) {
+        KeyCheck by = dispatch.keyOf(viewer.name());
         return about(
+                by,
                 order,
                 shard -> dispatch.one(
-                        shard, viewer.name(), new Call.Cancel(owner(viewer), order, cancelId), Timing.NONE));
+                        shard, by, new Call.Cancel(owner(viewer), order, cancelId), Timing.NONE));
     }
 
     CompletableFuture<CancelledById> cancelOrBar(OrderKey key) {
+        KeyCheck by = dispatch.keyOf(key.trader());
         return routing.about(
                 key.contract(),
                 shard -> Futures.then(
-                        dispatch.on(shard, key.trader(), client -> client.cancelOrBar(key)),
+                        dispatch.on(shard, by, client -> client.cancelOrBar(key)),
                         done -> done.order() != null
                                 ? CompletableFuture.completedFuture(done)
-                                : map(routing.neverHad(shard, key), none -> done)));
+                                : map(routing.neverHad(shard, by, key), none -> done)));
     }
 
     CompletableFuture<Accepted> amend(Trader viewer, OrderRef order, Amendment amendment, Timing timing) {
+        KeyCheck by = dispatch.keyOf(viewer.name());
         return about(
+                by,
                 order,
-                shard -> dispatch.one(shard, viewer.name(), new Call.Amend(owner(viewer), order, amendment), timing));
+                shard -> dispatch.one(shard, by, new Call.Amend(owner(viewer), order, amendment), timing));
     }
 
     CompletableFuture<Order> order(Trader viewer, OrderRef order) {
+        KeyCheck by = dispatch.keyOf(viewer.name());
         IntFunction<CompletableFuture<Order>> read = shard -> dispatch.read(
                 shard,
-                viewer.name(),
+                by,
                 new Call.Get(viewer.seesAll() ? "" : viewer.name(), order),
                 ShardReads.CONFIRMED,
                 one -> ((Notice.One) one).order());
-        return about(order, read);
+        return about(by, order, read);
     }
 
     CompletableFuture<Order> settleByHand(
@@ -104,19 +115,19 @@ final class OneOrderCalls {
         return map(
                 dispatch.one(
                         dispatch.shardOfOrder(OrderIds.parentOf(childId)),
-                        by,
+                        dispatch.keyOf(by),
                         new Call.SettleByHand(childId, fills, note, route),
                         timing),
                 Accepted::order);
     }
 
     CompletableFuture<Order> resume(String by, String orderId, Timing timing) {
-        return map(dispatch.one(dispatch.shardOfOrder(orderId), by, new Call.Resume(orderId), timing), Accepted::order);
+        return map(dispatch.one(dispatch.shardOfOrder(orderId), dispatch.keyOf(by), new Call.Resume(orderId), timing), Accepted::order);
     }
 
-    private <T> CompletableFuture<T> about(OrderRef order, IntFunction<CompletableFuture<T>> request) {
+    private <T> CompletableFuture<T> about(KeyCheck by, OrderRef order, IntFunction<CompletableFuture<T>> request) {
         return order instanceof OrderRef.ByKey byKey
-                ? routing.finding(byKey.key(), request)
+                ? routing.finding(by, byKey.key(), request)
                 : request.apply(dispatch.shardOfOrder(((OrderRef.ById) order).orderId()));
     }
 

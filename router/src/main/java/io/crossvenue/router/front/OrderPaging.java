@@ -26,12 +26,12 @@ final class OrderPaging {
         foundingShards = dispatch.count();
     }
 
-    CompletableFuture<Page> page(Cursor from, long start, int limit, Function<Long, Call> call, Pages.Join join) {
+    CompletableFuture<Page> page(KeyCheck by, Cursor from, long start, int limit, Function<Long, Call> call, Pages.Join join) {
         try {
             Refusal.require(limit >= 1 && limit <= PAGE_MAX, "limit must be from 1 to " + PAGE_MAX);
             check(from, start);
             CompletableFuture<List<Notice.Many>> parts = dispatch.everyShard(
-                    from.positions().size(), shard -> orders(shard, call.apply(at(from, start, shard))));
+                    from.positions().size(), shard -> orders(shard, by, call.apply(at(from, start, shard))));
             return map(parts, all -> {
                 Page page = join.of(
                         IntStream.range(0, all.size())
@@ -49,7 +49,7 @@ final class OrderPaging {
         }
     }
 
-    CompletableFuture<Page> find(String by, OrderFilter filter, Cursor from, int limit) {
+    CompletableFuture<Page> find(KeyCheck by, OrderFilter filter, Cursor from, int limit) {
         try {
             check(from, Long.MAX_VALUE);
             CompletableFuture<List<Notice.Matches>> parts = dispatch.everyShard(
@@ -85,8 +85,7 @@ final class OrderPaging {
                 : shard < from.positions().size() ? from.positions().get(shard) : 0;
     }
 
-    private CompletableFuture<Notice.Many> orders(int shard, Call call) {
-        String by = call instanceof Call.Newest list ? list.owner() : "";
+    private CompletableFuture<Notice.Many> orders(int shard, KeyCheck by, Call call) {
         return dispatch.read(shard, by, call, ShardReads.CONFIRMED, Notice.Many.class::cast);
     }
 }

@@ -28,7 +28,7 @@ final class PositionPages {
                         return CompletableFuture.completedFuture(UNREAD);
                     }
                     CompletableFuture<Notice.PositionsAre> part =
-                            dispatch.read(shard, "", query, ShardReads.CONFIRMED, Notice.PositionsAre.class::cast);
+                            dispatch.read(shard, KeyCheck.NONE, query, ShardReads.CONFIRMED, Notice.PositionsAre.class::cast);
                     return needed ? part : part.exceptionally(failure -> UNREAD);
                 }),
                 PositionPages::join);

@@ -21,10 +21,10 @@ final class ReopeningCalls {
     }
 
     CompletableFuture<ShardHealth> health(int shard) {
-        return map(dispatch.call(shard, "", new Call.ShowHealth(), Notice.HealthIs.class), Notice.HealthIs::health);
+        return map(dispatch.call(shard, KeyCheck.NONE, new Call.ShowHealth(), Notice.HealthIs.class), Notice.HealthIs::health);
     }
 
-    CompletableFuture<?> waive(String by, String venue, IntactStarts intact, Timing timing) {
+    CompletableFuture<?> waive(KeyCheck by, String venue, IntactStarts intact, Timing timing) {
         CompletableFuture<Boolean> anyWaits = Futures.all(
                         withThoseBeingAdded().mapToObj(this::health).toList())
                 .thenApply(all -> all.stream()
@@ -36,15 +36,15 @@ final class ReopeningCalls {
                         .toList()));
     }
 
-    CompletableFuture<?> reopen(String by, Timing timing) {
+    CompletableFuture<?> reopen(KeyCheck by, Timing timing) {
         return saveOnEveryShard(by, new Call.Reopen(), timing);
     }
 
-    CompletableFuture<?> positionsChecked(String by, Timing timing) {
+    CompletableFuture<?> positionsChecked(KeyCheck by, Timing timing) {
         return saveOnEveryShard(by, new Call.PositionsChecked(), timing);
     }
 
-    private CompletableFuture<?> saveOnEveryShard(String by, Call call, Timing timing) {
+    private CompletableFuture<?> saveOnEveryShard(KeyCheck by, Call call, Timing timing) {
         return Futures.all(withThoseBeingAdded()
                 .mapToObj(shard -> dispatch.call(shard, by, call, timing, Notice.Saved.class))
                 .toList());

@@ -27,17 +27,17 @@ final class ShardChecks {
 
     CompletableFuture<?> checkLostFills(LostFills fills) {
         int shard = dispatch.shardOfOrder(OrderIds.parentOf(fills.childId()));
-        return dispatch.call(shard, "", new Call.CheckLostFills(fills), Notice.Saved.class);
+        return dispatch.call(shard, KeyCheck.NONE, new Call.CheckLostFills(fills), Notice.Saved.class);
     }
 
     /** Shard 0 dates adjustments and results, so the others close only once they have its desk. */
     CompletableFuture<?> closeSpan(long toMicros) {
         Call close = new Call.CloseSpan(toMicros);
-        return dispatch.call(0, "", close, Notice.DeskAt.class)
+        return dispatch.call(0, KeyCheck.NONE, close, Notice.DeskAt.class)
                 .thenCompose(first -> Futures.all(IntStream.range(1, dispatch.count())
                         .mapToObj(shard -> dispatch.call(
-                                        shard, "", new Call.AwaitDesk(first.version()), Notice.DeskAt.class)
-                                .thenCompose(current -> dispatch.call(shard, "", close, Notice.DeskAt.class)))
+                                        shard, KeyCheck.NONE, new Call.AwaitDesk(first.version()), Notice.DeskAt.class)
+                                .thenCompose(current -> dispatch.call(shard, KeyCheck.NONE, close, Notice.DeskAt.class)))
                         .toList()))
                 .thenCompose(all -> deskCalls.confirm());
     }
@@ -58,13 +58,13 @@ final class ShardChecks {
 
     CompletableFuture<?> checkAdjustment(DeskVersion basis, Adjustment adjustment) {
         int shard = dispatch.shardOf(adjustment.contract());
-        return dispatch.call(shard, "", new Call.AwaitDesk(basis), Notice.DeskAt.class)
+        return dispatch.call(shard, KeyCheck.NONE, new Call.AwaitDesk(basis), Notice.DeskAt.class)
                 .thenCompose(
-                        current -> dispatch.call(shard, "", new Call.CheckAdjustment(adjustment), Notice.DeskAt.class));
+                        current -> dispatch.call(shard, KeyCheck.NONE, new Call.CheckAdjustment(adjustment), Notice.DeskAt.class));
     }
 
     CompletableFuture<?> checkRetirement(String contract) {
-        return dispatch.call(dispatch.shardOf(contract), "", new Call.CheckRetirement(contract), Notice.DeskAt.class);
+        return dispatch.call(dispatch.shardOf(contract), KeyCheck.NONE, new Call.CheckRetirement(contract), Notice.DeskAt.class);
     }
 
     CompletableFuture<?> checkVenueRetirement(String venue) {

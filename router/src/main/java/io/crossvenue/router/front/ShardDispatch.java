@@ -30,6 +30,11 @@ final class ShardDispatch {
         shards.link(shard -> shard.link(peers, own));
     }
 
+    /** Call it before the request waits for anything. */
+    KeyCheck keyOf(String name) {
+        return KeyCheck.in(view.desk(), name);
+    }
+
     /** Of the open shards. */
     int count() {
         return shards.open().size();
@@ -69,31 +74,31 @@ final class ShardDispatch {
                 });
     }
 
-    CompletableFuture<Front.Accepted> one(int shard, String by, Call call, Timing timing) {
-        return on(shard, by, client -> client.change(by, call, timing));
+    CompletableFuture<Front.Accepted> one(int shard, KeyCheck by, Call call, Timing timing) {
+        return on(shard, by, client -> client.change(by.name(), call, timing));
     }
 
-    <T extends Notice> CompletableFuture<T> call(int shard, String by, Call call, Class<T> answer) {
+    <T extends Notice> CompletableFuture<T> call(int shard, KeyCheck by, Call call, Class<T> answer) {
         return call(shard, by, call, Timing.NONE, answer);
     }
 
-    <T extends Notice> CompletableFuture<T> call(int shard, String by, Call call, Timing timing, Class<T> answer) {
-        return on(shard, by, client -> client.calls.call(by, call, timing, answer::cast));
+    <T extends Notice> CompletableFuture<T> call(int shard, KeyCheck by, Call call, Timing timing, Class<T> answer) {
+        return on(shard, by, client -> client.calls.call(by.name(), call, timing, answer::cast));
     }
 
     <N extends Notice> CompletableFuture<List<N>> callEveryShard(Call call, Class<N> answer) {
-        return everyShard(0, shard -> call(shard, "", call, answer));
+        return everyShard(0, shard -> call(shard, KeyCheck.NONE, call, answer));
     }
 
-    <T> CompletableFuture<T> read(int shard, String by, Call query, long version, Function<Notice, T> result) {
-        return on(shard, by, client -> client.reads.read(by, query, version, result));
+    <T> CompletableFuture<T> read(int shard, KeyCheck by, Call query, long version, Function<Notice, T> result) {
+        return on(shard, by, client -> client.reads.read(by.name(), query, version, result));
     }
 
     <N extends Notice> CompletableFuture<List<N>> readEveryShard(Call query, Class<N> answer) {
-        return everyShard(0, shard -> read(shard, "", query, ShardReads.CONFIRMED, answer::cast));
+        return everyShard(0, shard -> read(shard, KeyCheck.NONE, query, ShardReads.CONFIRMED, answer::cast));
     }
 
-    <T> CompletableFuture<T> on(int shard, String by, Function<ShardClient, CompletableFuture<T>> request) {
+    <T> CompletableFuture<T> on(int shard, KeyCheck by, Function<ShardClient, CompletableFuture<T>> request) {
         if (cluster.isEmpty()) {
             return CompletableFuture.failedFuture(
                     new Refusal(Kind.UNAVAILABLE, "this router is still recovering from its peers"));
@@ -106,9 +111,11 @@ final class ShardDispatch {
         } else if (shard >= placed()) {
             // This router may have missed the shard's opening. Shard 0's answer comes with its desk, which tells.
             return Futures.then(
-                    call(0, "", new Call.ShowDesk(), Notice.DeskAt.class),
+                    call(0, KeyCheck.NONE, new Call.ShowDesk(), Notice.DeskAt.class),
                     heard -> shard < placed() ? on(shard, by, request) : unknownOrder());
-        } else if (!view.knowsKeys() && view.desk().trader(by) != null) {
+        } else if (!by.holdsIn(view.desk())) {
+            return CompletableFuture.failedFuture(KeyCheck.lapsed());
+        } else if (!view.knowsKeys() && view.desk().trader(by.name()) != null) {
             return CompletableFuture.failedFuture(DeskCalls.cannotTell(view.doubt()));
         }
         return request.apply(shards.placed().get(shard));
