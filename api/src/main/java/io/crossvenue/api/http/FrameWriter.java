@@ -15,7 +15,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes one WebSocket's text frames straight to its channel, all of a turn's in one buffer. Vert.x keeps the control frames.
+ * Writes one WebSocket's text frames and pongs straight to its channel, all of a turn's in one buffer.
  * It drops the connection if the frames that the socket has no room for are over budget. A close frame would only queue
  * behind them, and they would keep their memory meanwhile.
  */
@@ -23,9 +23,13 @@ final class FrameWriter extends ChannelInboundHandlerAdapter {
     /** A buffer counts as unsent until its last byte has left, so a larger one would hide a slow reader's progress. */
     private static final int GATHERED_BYTES_MAX = 16 << 10;
 
+    /** What Netty's objects for one waiting buffer take, however few bytes it has. */
+    private static final int BUFFER_OVERHEAD_BYTES = 512;
+
     private static final int HEAD_BYTES_MAX = 10;
     private static final int FINAL = 0x80;
     private static final int TEXT = 1;
+    private static final int PONG = 10;
     private static final int LENGTH_IN_TWO_BYTES = 126;
     private static final int LENGTH_IN_EIGHT_BYTES = 127;
 
@@ -68,10 +72,19 @@ final class FrameWriter extends ChannelInboundHandlerAdapter {
 
     /** {@link #flush} must follow in the same task. */
     void write(Buffer text, boolean first, boolean last) {
-        int length = text.length();
+        write((last ? FINAL : 0) | (first ? TEXT : 0), ((BufferInternal) text).getByteBuf());
+    }
+
+    /** {@link #flush} must follow in the same task. */
+    void pong(ByteBuf payload) {
+        write(FINAL | PONG, payload);
+    }
+
+    private void write(int kind, ByteBuf payload) {
+        int length = payload.readableBytes();
         ByteBuf out = gathered == null ? channel.alloc().directBuffer(HEAD_BYTES_MAX + length) : gathered;
         gathered = out;
-        out.writeByte((last ? FINAL : 0) | (first ? TEXT : 0));
+        out.writeByte(kind);
         if (length < LENGTH_IN_TWO_BYTES) {
             out.writeByte(length);
         } else if (length <= Character.MAX_VALUE) {
@@ -79,7 +92,7 @@ final class FrameWriter extends ChannelInboundHandlerAdapter {
         } else {
             out.writeByte(LENGTH_IN_EIGHT_BYTES).writeLong(length);
         }
-        if (out.writeBytes(((BufferInternal) text).getByteBuf()).readableBytes() >= GATHERED_BYTES_MAX) {
+        if (out.writeBytes(payload).readableBytes() >= GATHERED_BYTES_MAX) {
             flush();
         }
     }
@@ -90,7 +103,7 @@ final class FrameWriter extends ChannelInboundHandlerAdapter {
             return;
         }
         gathered = null;
-        int bytes = frames.capacity();
+        int bytes = frames.capacity() + BUFFER_OVERHEAD_BYTES;
         ChannelFuture sent = Objects.requireNonNull(context).writeAndFlush(frames);
         if (!sent.isDone()) {
             count(bytes);

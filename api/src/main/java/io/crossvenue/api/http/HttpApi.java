@@ -161,6 +161,7 @@ public final class HttpApi implements AutoCloseable {
                 .setHttp2ClearTextEnabled(false)
                 .setHandle100ContinueAutomatically(true)
                 .setUseSemicolonAsQueryParamDelimiter(false)
+                .setMaxWebSocketFrameSize(FrameReader.FRAME_BYTES_MAX)
                 .setPerFrameWebSocketCompressionSupported(false)
                 .setPerMessageWebSocketCompressionSupported(false)
                 .setWebSocketSubProtocols(List.of(BearerKey.SUBPROTOCOL));

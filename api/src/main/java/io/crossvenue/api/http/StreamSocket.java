@@ -5,11 +5,11 @@ import io.crossvenue.api.StreamBacklog;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.RefusalCode;
 import io.crossvenue.platform.real.PendingConnections;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.ServerWebSocket;
-import io.vertx.core.http.WebSocketFrame;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -100,8 +100,8 @@ abstract class StreamSocket implements StreamOutbox.Socket {
         }
         channel.config().setOption(ChannelOption.SO_SNDBUF, kernelBytes);
         frames.start(2 * kernelBytes);
-        opened.frameHandler(this::received)
-                .pongHandler(pong -> pings.answered())
+        FrameReader.start(channel, this::pinged, frames::flush);
+        opened.pongHandler(pong -> pings.answered())
                 .exceptionHandler(failure -> close(BROKEN, "the connection failed"))
                 .closeHandler(unused -> closed());
         checkKey();
@@ -173,12 +173,13 @@ abstract class StreamSocket implements StreamOutbox.Socket {
         }
     }
 
-    /** Vert.x queues a pong for every ping, however full the socket is. A close frame would only queue behind them. */
-    private void received(WebSocketFrame frame) {
-        if (channel.isWritable()) {
-            waitingPongs = 0;
-        } else if (frame.isPing() && ++waitingPongs > WAITING_PONGS_MAX) {
+    /** A close frame would only queue behind the pongs. */
+    private void pinged(ByteBuf payload) {
+        waitingPongs = channel.isWritable() ? 0 : waitingPongs + 1;
+        if (waitingPongs > WAITING_PONGS_MAX) {
             PendingConnections.drop(channel);
+        } else if (!stopped) {
+            frames.pong(payload);
         }
     }
 

@@ -343,6 +343,35 @@ class OrderWebSocketTest {
     }
 
     @Test
+    void pongsThatWaitCountTowardsTheirKeysBudget() throws Exception {
+        try (Socket deaf = server.raw(UPGRADE)) {
+            assertThat(deaf.getInputStream().readNBytes(12)).asString().isEqualTo("HTTP/1.1 101");
+            byte[] batch = pings(10);
+
+            // The client is cut off, which fails this test, if the socket fills with nothing counted.
+            while (capacity.unsentFrames().held() == 0) {
+                deaf.getOutputStream().write(batch);
+                server.get("/v1/me", ALICE);
+            }
+        }
+        assertThat(server.front.closedStreams.take()).isSameAs(server.front.streams.take());
+        server.onLoop(() -> {});
+        assertThat(capacity.unsentFrames().held()).isZero();
+    }
+
+    @Test
+    void aClientsLargeFrameIsRefusedBeforeItIsKept() throws Exception {
+        try (Socket client = server.raw(UPGRADE)) {
+            assertThat(client.getInputStream().readNBytes(12)).asString().isEqualTo("HTTP/1.1 101");
+
+            // The head of a masked text frame of 60,000 bytes.
+            client.getOutputStream().write(new byte[] {(byte) 0x81, (byte) 0xfe, (byte) 0xea, 0x60, 0, 0, 0, 0});
+
+            assertThat(server.front.closedStreams.take()).isSameAs(server.front.streams.take());
+        }
+    }
+
+    @Test
     void aClientThatReadsItsPongsMayPingForEver() throws Exception {
         try (Socket client = server.raw(UPGRADE)) {
             String head = "";
