@@ -23,8 +23,7 @@ final class FrameReader extends ChannelInboundHandlerAdapter {
 
     /** Vert.x no longer sees a ping after this. It would queue a pong for each, however full the socket is. */
     static void start(Channel channel, Consumer<ByteBuf> pinged, Runnable readEnded) {
-        String decoder =
-                channel.pipeline().context(WebSocketFrameDecoder.class).name();
+        String decoder = channel.pipeline().context(WebSocketFrameDecoder.class).name();
         channel.pipeline()
                 .addBefore(decoder, null, new SmallPieces())
                 .addAfter(decoder, null, new FrameReader(pinged, readEnded));

@@ -26,7 +26,7 @@ class StandardFieldsTest {
             454, 460, 461, 470, 471, 472, 541, 543, 667, 691, 711, 854, 864, 873, 874, 875, 876);
     /** They mean something only beside a field that is refused. */
     private static final Set<Integer> QUALIFIERS =
-            Set.of(220, 221, 222, 235, 468, 469, 662, 663, 696, 697, 698, 699, 701, 761, 947);
+            Set.of(220, 221, 222, 235, 662, 663, 696, 697, 698, 699, 701, 761, 947);
 
     private final Bench bench = new Bench();
     private final RawTrader alice = bench.logOn("alice");
@@ -52,6 +52,51 @@ class StandardFieldsTest {
                     .contains(dictionary.getFieldName(tag) + "(" + tag + ")", "is not supported");
         });
         assertThat(bench.cluster.all()).singleElement().matches(order -> order.amendmentCount() == 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"336=OPEN", "468=1", "469=10", "957=1", "1102=0.90", "1138=10", "1629=5", "4999=1", "151=5"})
+    void aFieldOfAnotherVersionOrAnotherMessageIsRefusedToo(String field) {
+        alice.send("D", "11=a|" + BUY_100);
+        alice.take();
+
+        alice.send("D", "11=b|" + BUY_100 + "|" + field);
+        alice.send("G", "11=c|41=a|" + BUY_100.replace("38=100", "38=90") + "|" + field);
+        alice.send("q", "11=d|530=7|" + field);
+
+        assertThat(alice.heard(58))
+                .hasSize(3)
+                .allSatisfy(text -> assertThat(text).contains(field.split("=", -1)[0], "is not supported"));
+        assertThat(bench.cluster.all())
+                .singleElement()
+                .matches(order -> order.amendmentCount() == 0 && order.stop() == null);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"40=2", "59=3", "77=C", "167=OPT", "200=203001", "309=X", "55=RAIN|65=WI", "1461=1"})
+    void aMassCancelThatWeCannotNarrowCancelsNothing(String fields) {
+        alice.send("D", "11=a|" + BUY_100);
+        alice.take();
+
+        alice.send("q", "11=all|530=7|" + fields);
+
+        assertThat(alice.heard(531)).containsExactly("531=0");
+        assertThat(bench.cluster.named("a").stop()).isNull();
+    }
+
+    @Test
+    void whatEnginesPutOnEveryMessageIsIgnored() {
+        String labels = "|21=1|15=USD|22=8|48=RAIN|167=EVENT|453=1|448=desk|447=D|452=11|802=1|523=x|803=1|47=A|109=me"
+                + "|528=A|581=1|1028=N|1031=Y|58=hello|9702=2";
+
+        alice.send("D", "11=a|" + BUY_100 + labels + "|78=1|79=fund|80=100|711=1|311=WEATHER");
+        alice.send("G", "11=b|41=a|" + BUY_100.replace("38=100", "38=90") + labels);
+        alice.send("q", "11=c|530=1|55=RAIN" + labels);
+
+        assertThat(bench.cluster.all())
+                .singleElement()
+                .matches(order -> order.amendmentCount() == 1 && order.stop() != null);
     }
 
     @Test

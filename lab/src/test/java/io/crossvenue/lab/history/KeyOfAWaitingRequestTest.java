@@ -34,8 +34,8 @@ class KeyOfAWaitingRequestTest {
     @SuppressWarnings("ImmutableEnumChecker")
     enum Request {
         SUBMIT(front -> front.submit(KEY, Routers.RESTING)),
-        CLOSE(front -> front.closeFor(
-                THIEF.name(), new OrderKey(ANN.name(), "NEW", "close"), Routers.RESTING, Timing.NONE)),
+        CLOSE(front ->
+                front.closeFor(THIEF.name(), new OrderKey(ANN.name(), "NEW", "close"), Routers.RESTING, Timing.NONE)),
         AMEND(front -> front.amend(THIEF, ORDER, new Amendment("a", 0, 3_900))),
         CANCEL(front -> front.cancel(THIEF, ORDER)),
         CANCEL_BY_ID(front -> front.cancelOrBar(KEY)),

@@ -35,7 +35,11 @@ record ContractRouting(ShardClients clients, DeskView view, DeskCalls deskCalls,
      * listed on another shard, so each shard that may have had it is asked first.
      */
     <T> CompletableFuture<T> entering(
-            KeyCheck by, OrderKey key, @Nullable Terms terms, Timing timing, IntFunction<CompletableFuture<T>> request) {
+            KeyCheck by,
+            OrderKey key,
+            @Nullable Terms terms,
+            Timing timing,
+            IntFunction<CompletableFuture<T>> request) {
         int known = view.shards().find(key.contract());
         if (known != Shards.UNKNOWN && !anyToAsk(key.contract(), known)) {
             return request.apply(known);
@@ -76,7 +80,8 @@ record ContractRouting(ShardClients clients, DeskView view, DeskCalls deskCalls,
         return askOthers(shard, by, key, null, Timing.NONE);
     }
 
-    private CompletableFuture<List<Notice>> askOthers(int shard, KeyCheck by, OrderKey key, @Nullable Terms terms, Timing timing) {
+    private CompletableFuture<List<Notice>> askOthers(
+            int shard, KeyCheck by, OrderKey key, @Nullable Terms terms, Timing timing) {
         Call check = new Call.CheckNeverHad(key, terms);
         return Futures.all(IntStream.range(0, clients.founded())
                 .filter(other -> mustAsk(other, key.contract(), shard))

@@ -99,7 +99,8 @@ final class DeskCalls {
         DeskDelivery delivery = new DeskDelivery(loop, shards, leaders);
         if (DeskStop.fits(change) && shards.getAsInt() > 1) {
             LastWord lastWord = new LastWord(timing, clockMicros.getAsLong());
-            DeskStop stop = new DeskStop(token, by.name(), lastWord.date(), view.desk().revision(), change);
+            DeskStop stop =
+                    new DeskStop(token, by.name(), lastWord.date(), view.desk().revision(), change);
             delivery.orStraight(by, stop, timing, () -> checkStop(change, lastWord));
         }
         return thenOwn(delivery.after(save(token, by, change, timing)));

@@ -52,7 +52,8 @@ final class DeskDelivery {
 
     /** @param check fails with the refusal that shard 0 would give, as far as this front can tell */
     void orStraight(KeyCheck by, DeskStop stop, Timing timing, Supplier<CompletableFuture<Void>> check) {
-        stopOthers = () -> askOthers(shard -> leaders.call(shard, has[0] ? by.accepted() : by, new Call.TakeStop(stop, false), timing));
+        stopOthers = () -> askOthers(
+                shard -> leaders.call(shard, has[0] ? by.accepted() : by, new Call.TakeStop(stop, false), timing));
         goStraight = () -> {
             goStraight = () -> {};
             open[0]++;

@@ -50,7 +50,8 @@ final class EpochDelivery {
     }
 
     private CompletableFuture<?> send(int shard, SessionEpoch epoch) {
-        CompletableFuture<?> answer = dispatch.call(shard, KeyCheck.NONE, new Call.RecallEpoch(epoch), Notice.Saved.class);
+        CompletableFuture<?> answer =
+                dispatch.call(shard, KeyCheck.NONE, new Call.RecallEpoch(epoch), Notice.Saved.class);
         Futures.when(answer, saved -> {}, refusal -> {
             if (refusal.code() != RefusalCode.SUPERSEDED) {
                 owe(shard, epoch);

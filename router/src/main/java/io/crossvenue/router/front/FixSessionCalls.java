@@ -25,7 +25,11 @@ final class FixSessionCalls {
         CompletableFuture<OpenedSession> opened = new CompletableFuture<>();
         Futures.when(
                 dispatch.call(
-                        0, dispatch.keyOf(id.trader()), new Call.OpenSession(id, connection, reset), timing, Notice.SessionWas.class),
+                        0,
+                        dispatch.keyOf(id.trader()),
+                        new Call.OpenSession(id, connection, reset),
+                        timing,
+                        Notice.SessionWas.class),
                 was -> epochs.spread(was.epoch(), () -> opened.complete(new OpenedSession(was.session(), was.epoch()))),
                 opened::completeExceptionally);
         return opened;
@@ -39,8 +43,10 @@ final class FixSessionCalls {
 
     void recallEpochs(FixSession.Id id) {
         for (int shard = 1; shard < dispatch.count(); shard++) {
-            CompletableFuture<?> unused = dispatch.call(shard, KeyCheck.NONE, new Call.ShowEpoch(id), Notice.EpochIs.class)
-                    .thenCompose(seen -> dispatch.call(0, KeyCheck.NONE, new Call.RecallEpoch(seen.epoch()), Notice.Saved.class));
+            CompletableFuture<?> unused = dispatch.call(
+                            shard, KeyCheck.NONE, new Call.ShowEpoch(id), Notice.EpochIs.class)
+                    .thenCompose(seen ->
+                            dispatch.call(0, KeyCheck.NONE, new Call.RecallEpoch(seen.epoch()), Notice.Saved.class));
         }
     }
 }

@@ -43,7 +43,8 @@ final class MassCancelCalls {
                 : routing.about(orders.contract(), shard -> cancelOn(() -> List.of(shard), by, call, timing));
     }
 
-    private CompletableFuture<Void> cancelOn(Supplier<List<Integer>> asked, KeyCheck by, Call.CancelAll call, Timing timing) {
+    private CompletableFuture<Void> cancelOn(
+            Supplier<List<Integer>> asked, KeyCheck by, Call.CancelAll call, Timing timing) {
         List<Notice> answers = new ArrayList<>();
         CompletableFuture<?> saved = new ShardTally(
                         asked, shard -> map(dispatch.call(shard, by, call, timing, Notice.class), answers::add))

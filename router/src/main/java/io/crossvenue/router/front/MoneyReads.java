@@ -61,7 +61,8 @@ final class MoneyReads {
     }
 
     private CompletableFuture<Settlements.Run> settlements(int shard, Call.ShowSettlements query) {
-        return dispatch.read(shard, KeyCheck.NONE, query, ShardReads.CONFIRMED, is -> ((Notice.SettlementsAre) is).run());
+        return dispatch.read(
+                shard, KeyCheck.NONE, query, ShardReads.CONFIRMED, is -> ((Notice.SettlementsAre) is).run());
     }
 
     CompletableFuture<List<RemovedSymbols.Row>> removedSymbols() {

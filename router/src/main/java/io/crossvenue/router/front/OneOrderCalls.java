@@ -66,8 +66,7 @@ final class OneOrderCalls {
                         key,
                         null,
                         Timing.NONE,
-                        shard -> dispatch.one(
-                                shard, by, new Call.RuleOut(key, terms, own), Timing.NONE.in(epoch))),
+                        shard -> dispatch.one(shard, by, new Call.RuleOut(key, terms, own), Timing.NONE.in(epoch))),
                 Accepted::order);
     }
 
@@ -76,8 +75,7 @@ final class OneOrderCalls {
         return about(
                 by,
                 order,
-                shard -> dispatch.one(
-                        shard, by, new Call.Cancel(owner(viewer), order, cancelId), Timing.NONE));
+                shard -> dispatch.one(shard, by, new Call.Cancel(owner(viewer), order, cancelId), Timing.NONE));
     }
 
     CompletableFuture<CancelledById> cancelOrBar(OrderKey key) {
@@ -94,9 +92,7 @@ final class OneOrderCalls {
     CompletableFuture<Accepted> amend(Trader viewer, OrderRef order, Amendment amendment, Timing timing) {
         KeyCheck by = dispatch.keyOf(viewer.name());
         return about(
-                by,
-                order,
-                shard -> dispatch.one(shard, by, new Call.Amend(owner(viewer), order, amendment), timing));
+                by, order, shard -> dispatch.one(shard, by, new Call.Amend(owner(viewer), order, amendment), timing));
     }
 
     CompletableFuture<Order> order(Trader viewer, OrderRef order) {
@@ -122,7 +118,9 @@ final class OneOrderCalls {
     }
 
     CompletableFuture<Order> resume(String by, String orderId, Timing timing) {
-        return map(dispatch.one(dispatch.shardOfOrder(orderId), dispatch.keyOf(by), new Call.Resume(orderId), timing), Accepted::order);
+        return map(
+                dispatch.one(dispatch.shardOfOrder(orderId), dispatch.keyOf(by), new Call.Resume(orderId), timing),
+                Accepted::order);
     }
 
     private <T> CompletableFuture<T> about(KeyCheck by, OrderRef order, IntFunction<CompletableFuture<T>> request) {

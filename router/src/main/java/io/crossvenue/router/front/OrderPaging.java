@@ -26,7 +26,8 @@ final class OrderPaging {
         foundingShards = dispatch.count();
     }
 
-    CompletableFuture<Page> page(KeyCheck by, Cursor from, long start, int limit, Function<Long, Call> call, Pages.Join join) {
+    CompletableFuture<Page> page(
+            KeyCheck by, Cursor from, long start, int limit, Function<Long, Call> call, Pages.Join join) {
         try {
             Refusal.require(limit >= 1 && limit <= PAGE_MAX, "limit must be from 1 to " + PAGE_MAX);
             check(from, start);

@@ -27,8 +27,8 @@ final class PositionPages {
                     if (!needed && outOfReach.contains(shard)) {
                         return CompletableFuture.completedFuture(UNREAD);
                     }
-                    CompletableFuture<Notice.PositionsAre> part =
-                            dispatch.read(shard, KeyCheck.NONE, query, ShardReads.CONFIRMED, Notice.PositionsAre.class::cast);
+                    CompletableFuture<Notice.PositionsAre> part = dispatch.read(
+                            shard, KeyCheck.NONE, query, ShardReads.CONFIRMED, Notice.PositionsAre.class::cast);
                     return needed ? part : part.exceptionally(failure -> UNREAD);
                 }),
                 PositionPages::join);

@@ -21,7 +21,9 @@ final class ReopeningCalls {
     }
 
     CompletableFuture<ShardHealth> health(int shard) {
-        return map(dispatch.call(shard, KeyCheck.NONE, new Call.ShowHealth(), Notice.HealthIs.class), Notice.HealthIs::health);
+        return map(
+                dispatch.call(shard, KeyCheck.NONE, new Call.ShowHealth(), Notice.HealthIs.class),
+                Notice.HealthIs::health);
     }
 
     CompletableFuture<?> waive(KeyCheck by, String venue, IntactStarts intact, Timing timing) {

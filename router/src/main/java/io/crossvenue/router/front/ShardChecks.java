@@ -37,7 +37,8 @@ final class ShardChecks {
                 .thenCompose(first -> Futures.all(IntStream.range(1, dispatch.count())
                         .mapToObj(shard -> dispatch.call(
                                         shard, KeyCheck.NONE, new Call.AwaitDesk(first.version()), Notice.DeskAt.class)
-                                .thenCompose(current -> dispatch.call(shard, KeyCheck.NONE, close, Notice.DeskAt.class)))
+                                .thenCompose(
+                                        current -> dispatch.call(shard, KeyCheck.NONE, close, Notice.DeskAt.class)))
                         .toList()))
                 .thenCompose(all -> deskCalls.confirm());
     }
@@ -59,12 +60,13 @@ final class ShardChecks {
     CompletableFuture<?> checkAdjustment(DeskVersion basis, Adjustment adjustment) {
         int shard = dispatch.shardOf(adjustment.contract());
         return dispatch.call(shard, KeyCheck.NONE, new Call.AwaitDesk(basis), Notice.DeskAt.class)
-                .thenCompose(
-                        current -> dispatch.call(shard, KeyCheck.NONE, new Call.CheckAdjustment(adjustment), Notice.DeskAt.class));
+                .thenCompose(current ->
+                        dispatch.call(shard, KeyCheck.NONE, new Call.CheckAdjustment(adjustment), Notice.DeskAt.class));
     }
 
     CompletableFuture<?> checkRetirement(String contract) {
-        return dispatch.call(dispatch.shardOf(contract), KeyCheck.NONE, new Call.CheckRetirement(contract), Notice.DeskAt.class);
+        return dispatch.call(
+                dispatch.shardOf(contract), KeyCheck.NONE, new Call.CheckRetirement(contract), Notice.DeskAt.class);
     }
 
     CompletableFuture<?> checkVenueRetirement(String venue) {

@@ -5,9 +5,7 @@ import io.crossvenue.core.Refusal;
 import io.crossvenue.core.cancel.OrderSelection;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.fix.Tag;
-import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,22 +24,6 @@ public record MassCancelFields(
         @Nullable String unsupported) {
     private static final char ONE_SYMBOL = '1';
     private static final char ALL = '7';
-    private static final int SECURITY_ID = 48;
-
-    /** To ignore one of these would cancel orders that the trader meant to keep. */
-    private static final Map<Integer, String> NARROWING = new TreeMap<>(Map.of(
-            Tag.ORDER_ID,
-            "OrderID",
-            Tag.EX_DESTINATION,
-            "ExDestination",
-            207,
-            "SecurityExchange",
-            311,
-            "UnderlyingSymbol",
-            336,
-            "TradingSessionID",
-            Tag.SECURITY_SUB_TYPE,
-            "SecuritySubType"));
 
     static MassCancelFields read(Inbound message) {
         String stated = message.optionalText(Tag.SYMBOL);
@@ -52,14 +34,7 @@ public record MassCancelFields(
                 message.has(Tag.SIDE) ? message.oneOf(Tag.SIDE, Codes.SIDES) : 0,
                 message.optionalText(Tag.ACCOUNT),
                 message.has(Tag.TRANSACT_TIME) ? message.micros(Tag.TRANSACT_TIME) : 0,
-                NARROWING.entrySet().stream()
-                        .filter(field -> message.has(field.getKey()))
-                        .map(field -> field.getValue() + "(" + field.getKey() + ")")
-                        .findFirst()
-                        .orElse(
-                                symbol == null && message.has(SECURITY_ID)
-                                        ? "SecurityID(48) without a Symbol(55)"
-                                        : null));
+                Unsupported.inMassCancel(message, symbol != null));
     }
 
     /** The orders that it is for, or a {@link Refusal}. */

@@ -50,7 +50,7 @@ public record OrderFields(
                 message.has(Tag.PRICE) ? message.decimal(Tag.PRICE) : null,
                 message.has(Tag.EXPIRE_TIME) ? message.micros(Tag.EXPIRE_TIME) : 0,
                 Instructions.read(message),
-                Unsupported.firstIn(message));
+                Unsupported.inOrder(message));
     }
 
     /** The terms of a new order, or a {@link Refusal}. */

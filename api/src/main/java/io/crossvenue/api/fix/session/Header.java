@@ -33,6 +33,11 @@ public final class Header {
 
     private Header() {}
 
+    /** Whether the tag is one of the header's or the trailer's. */
+    public static boolean has(int tag) {
+        return HEADER_AND_TRAILER.get(tag);
+    }
+
     /** Whether a bad tag has taken a field that a Reject would need. Such a message is as good as lost. */
     static boolean garbled(Inbound message) {
         Defect defect = message.fields().defect();
