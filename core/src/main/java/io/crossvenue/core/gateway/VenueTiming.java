@@ -130,7 +130,7 @@ public final class VenueTiming {
         return statusLagNs;
     }
 
-    boolean knowsClock() {
+    public boolean knowsClock() {
         return offsetMicros != Long.MIN_VALUE;
     }
 

@@ -100,9 +100,12 @@ final class Admission {
         checkNew(key, terms, booksOf(key.contract(), terms));
     }
 
-    /** A stop's limit is meant for the market that triggers it, so its distance is checked only then. */
-    void trigger(Order stop) {
-        requireNear(stop.key(), Objects.requireNonNullElse(stop.amending(), stop.terms()));
+    /** A stop's limit is meant for the market that triggers it, so its distance is measured from that price. */
+    void trigger(Order stop, int price) {
+        int distance = proposals.ledger().desk().limitsOf(stop.key().trader()).distance();
+        if (distance != 0) {
+            DistanceCheck.requireNear(price, Objects.requireNonNullElse(stop.amending(), stop.terms()), distance);
+        }
     }
 
     private void checkNew(OrderKey key, Terms terms, List<Book> books) {

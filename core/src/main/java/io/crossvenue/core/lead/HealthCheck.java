@@ -92,7 +92,7 @@ public final class HealthCheck {
 
     private static ShardHealth.Venue venue(Ledger committed, Leader leader, Market market, String name) {
         Gateway gateway = leader.gateway(name);
-        boolean halted = market.feed(name).halted() || gateway.refusesAsHalted();
+        boolean halted = market.feed(name).halted() || leader.liquidity.refusesAsHalted(market.feed(name));
         return new ShardHealth.Venue(
                 name,
                 gateway.loggedOn(),

@@ -87,7 +87,7 @@ class LimitToTakeTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void aLevelThatCannotBeTradedHasNoneAndMakesNoMark(boolean byTheVenue) {
+    void aLevelThatCannotBeTradedHasNoneAndOnlyAHaltTakesItFromTheMark(boolean byTheVenue) {
         TestShard shard = new TestShard(Finality.ORDERED);
         shard.a.asks(6_000, 10);
         shard.b.shows(true, 4_000, 10);
@@ -101,7 +101,8 @@ class LimitToTakeTest {
 
         assertThat(book(shard, Outcome.YES).asks().get(0).limitToTake()).isNull();
         assertThat(book(shard, Outcome.YES).bids().get(0).limitToTake()).isNotNull();
-        assertThat(shard.leader.markMicros("C", shard.time.wallMicros())).isEqualTo(Valuation.NO_MARK);
+        assertThat(shard.leader.markMicros("C", shard.time.wallMicros()))
+                .isEqualTo(byTheVenue ? Valuation.NO_MARK : 500_000);
     }
 
     @Test

@@ -32,6 +32,39 @@ public final class ChildEffects {
             Own ours = Liquidity.ownChild(order, child);
             book.joinsQueue(ours, listed.side(ours.side()).sizeAt(ours.price()));
             book.markJoining(ours, child.atRisk());
+            noteLookAlike(listed, ours, child.atRisk());
+        }
+    }
+
+    /** If the level already shows what the desk will have there, other firms' size would pass for the new child. */
+    private void noteLookAlike(Book book, Own ours, long size) {
+        long shown = book.side(ours.side()).sizeAt(ours.price());
+        if (shown == liquidity.own(book).contract().restingSize(ours.venue(), ours.side(), ours.price())
+                && liquidity.others.size(book, ours.side(), ours.price(), shown + size) > 0) {
+            liquidity.others.lookAlikes.othersHad(book, ours.side(), ours.price(), shown);
+        }
+    }
+
+    /**
+     * A new leader takes over an open child. If the last one was waiting to hear that it had come, gone or shrunk, its
+     * size is in doubt until its venue says so.
+     */
+    public void inherited(Order order, Child child, boolean cancelling) {
+        liquidity.opened(order, child);
+        liquidity.others.sentBeforeTerm(order, child);
+        if (!child.intent().resting()) {
+            return;
+        }
+        OwnBook book = bookOf(order, child);
+        Own ours = Liquidity.ownChild(order, child);
+        if (child.state() == ChildState.PENDING) {
+            book.markJoining(ours, child.atRisk());
+        }
+        long less = child.intent().size() - child.intent().leastSize();
+        if (cancelling) {
+            book.markLeaving(leaving(child), ours, child.atRisk(), Long.MIN_VALUE);
+        } else if (less > 0) {
+            book.markLeaving(shrinking(child), ours, less, Long.MIN_VALUE);
         }
     }
 

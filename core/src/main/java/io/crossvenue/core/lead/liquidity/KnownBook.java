@@ -35,6 +35,19 @@ final class KnownBook {
 
     long countsLook;
 
+    /** Whether an earlier leader has sent a child to rest there, as far as this one has heard. */
+    boolean restedBeforeTerm;
+
+    /** Whether {@link FeedDoubts} has read it, and when it last did. */
+    boolean read;
+
+    long readNs;
+
+    /** The book's latest absence, which its last word tells from another, and when that stops mattering. */
+    long awaitedSinceMicros = Long.MIN_VALUE;
+
+    long awaitedUntilNs;
+
     KnownBook(Book book) {
         this.book = book;
     }

@@ -3,6 +3,7 @@ package io.crossvenue.core.lead.release;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.lead.jobs.Decisions;
 import io.crossvenue.core.lead.liquidity.Liquidity;
+import io.crossvenue.core.market.BestPrice;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.market.Ladder;
 import io.crossvenue.core.order.Order;
@@ -16,7 +17,6 @@ import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 
 /** One contract's waiting stops, by price. A book's change is compared with the nearest stop alone, however many wait. */
 final class ContractStops implements Book.BestWatcher {
@@ -27,7 +27,6 @@ final class ContractStops implements Book.BestWatcher {
 
     private final String contract;
     private final Context context;
-    private final TriggerPrice market;
     // The orders' numbers, by the cost of their stop in YES. The market reaches the lowest first.
     private final NavigableMap<Long, NavigableSet<Long>> buys = new TreeMap<>();
     private final NavigableMap<Long, NavigableSet<Long>> sells = new TreeMap<>();
@@ -42,13 +41,11 @@ final class ContractStops implements Book.BestWatcher {
             Decisions decisions,
             Time time,
             long quietUntilNs,
-            LongSupplier leadingSinceNs,
             Consumer<List<StopTriggers.Reached>> reach) {}
 
     ContractStops(String contract, Context context) {
         this.contract = contract;
         this.context = context;
-        market = new TriggerPrice(context.liquidity, context.time, context.leadingSinceNs);
     }
 
     boolean isEmpty() {
@@ -103,13 +100,16 @@ final class ContractStops implements Book.BestWatcher {
         if (stopsOf(taker).isEmpty()) {
             return;
         }
-        TriggerPrice.Reading best = market.read(watched, taker);
-        NavigableMap<Long, NavigableSet<Long>> passed = stopsOf(taker).headMap(best.atLeast(), true);
-        passed.values()
-                .forEach(orders -> reached.add(new StopTriggers.Reached(orders, (int) taker.cost(best.atLeast()))));
-        passed.clear();
-        noteNearest();
-        if (best.inDoubt() && best.atMost() >= nearest(taker)) {
+        // A trigger cannot be undone. Some firm must surely quote, and every price that may be the best must reach the
+        // stop.
+        BestPrice best = context.liquidity.others.best(contract, taker.opposite());
+        if (best.sure() != 0) {
+            NavigableMap<Long, NavigableSet<Long>> passed = stopsOf(taker).headMap(taker.cost(best.possible()), true);
+            passed.values().forEach(orders -> reached.add(new StopTriggers.Reached(orders, best.likely())));
+            passed.clear();
+            noteNearest();
+        }
+        if (best.inDoubt() && (best.sure() == 0 || taker.cost(best.sure()) >= nearest(taker))) {
             lookSoon(DOUBT_NS);
         }
     }
@@ -126,8 +126,7 @@ final class ContractStops implements Book.BestWatcher {
             if (ladder.depth() == 0
                     || taker.cost(ladder.price(0)) >= nearest
                     || book.halted()
-                    || context.liquidity.own(book).meets(taker, ladder.price(0))
-                    || context.liquidity.own(book).contract().restingSize(book.venue(), maker, ladder.price(0)) > 0) {
+                    || context.liquidity.others.likely(book, maker) != ladder.price(0)) {
                 lookSoon(GATHER_NS);
             }
         });

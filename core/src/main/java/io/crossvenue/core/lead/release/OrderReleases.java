@@ -6,16 +6,20 @@ import io.crossvenue.core.lead.jobs.Proposals;
 import io.crossvenue.core.lead.liquidity.Liquidity;
 import io.crossvenue.core.order.ExtraTerms;
 import io.crossvenue.core.order.Order;
-import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 
 /** Releases a leader's stops and sliced orders when their time comes. */
 public final class OrderReleases {
     private final StopTriggers stops;
     private final SliceTimers slices;
 
-    /** @param checkDistance throws the refusal of an order whose limit reaches too far past the market */
+    /** @param checkDistance throws the refusal of an order whose limit reaches too far past the price that triggered it */
     public OrderReleases(
-            Proposals proposals, Liquidity liquidity, Decisions decisions, Time time, Consumer<Order> checkDistance) {
+            Proposals proposals,
+            Liquidity liquidity,
+            Decisions decisions,
+            Time time,
+            ObjIntConsumer<Order> checkDistance) {
         stops = new StopTriggers(proposals, liquidity, decisions, time, checkDistance);
         slices = new SliceTimers(proposals, liquidity, time);
     }

@@ -17,7 +17,7 @@ import java.util.NavigableSet;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.TreeMap;
-import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 
 /** Keeps the waiting stops by contract, and logs the triggers of those that the market has reached, oldest first. */
 final class StopTriggers {
@@ -28,32 +28,33 @@ final class StopTriggers {
 
     private final Proposals proposals;
     private final Time time;
-    private final Consumer<Order> checkDistance;
+    private final ObjIntConsumer<Order> checkDistance;
     private final ContractStops.Context context;
     private final NavigableMap<String, ContractStops> contracts = new TreeMap<>();
     private final OrderWalk<String> pass;
     private final Queue<Reached> reached =
             new PriorityQueue<>(Comparator.comparing(each -> each.orders().first()));
     private boolean started;
-    private long startedNs;
     private boolean passDue;
 
     /** The stops at one price, and the price of YES that reached them. */
     record Reached(NavigableSet<Long> orders, int marketPrice) {}
 
     StopTriggers(
-            Proposals proposals, Liquidity liquidity, Decisions decisions, Time time, Consumer<Order> checkDistance) {
+            Proposals proposals,
+            Liquidity liquidity,
+            Decisions decisions,
+            Time time,
+            ObjIntConsumer<Order> checkDistance) {
         this.proposals = proposals;
         this.time = time;
         this.checkDistance = checkDistance;
-        context = new ContractStops.Context(
-                liquidity, decisions, time, time.nowNs() + QUIET_START_NS, () -> startedNs, this::reach);
+        context = new ContractStops.Context(liquidity, decisions, time, time.nowNs() + QUIET_START_NS, this::reach);
         pass = new OrderWalk<>(time::inSlices, List.of(OrderWalk.Members.of(contracts.navigableKeySet())), this::visit);
     }
 
     void start() {
         started = true;
-        startedNs = time.nowNs();
         passSoon(Math.max(0, context.quietUntilNs() - time.nowNs()));
     }
 
@@ -134,7 +135,7 @@ final class StopTriggers {
             return;
         }
         try {
-            checkDistance.accept(order);
+            checkDistance.accept(order, price);
         } catch (Refusal tooFar) {
             proposals.propose(new OrderEdit.Annotate(order.number(), tooFar.detail()));
             proposals.propose(new OrderEdit.StopOrder(order.number(), Stop.DISTANCE_LIMIT, ""));

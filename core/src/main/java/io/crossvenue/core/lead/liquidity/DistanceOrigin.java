@@ -1,7 +1,7 @@
 package io.crossvenue.core.lead.liquidity;
 
+import io.crossvenue.core.market.BestPrice;
 import io.crossvenue.core.market.Book;
-import io.crossvenue.core.market.Ladder;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.plan.OwnSizes;
@@ -10,8 +10,11 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.function.ToIntBiFunction;
 
-/** The price that the limit on distance measures from, for one side of one outcome. The desk's own orders are no market. */
-public final class MarketPrice {
+/**
+ * The price that the limit on distance measures from, for one side of one outcome. It is that of {@link OtherFirms}, with
+ * stand-ins for when they show none, since a limit that lapsed in an empty or broken market would guard nothing.
+ */
+public final class DistanceOrigin {
     private static final long NONE = Long.MAX_VALUE;
 
     /** Those that may trade. */
@@ -22,12 +25,12 @@ public final class MarketPrice {
     private final Side side;
     private final OwnSizes desks;
 
-    public MarketPrice(Liquidity liquidity, String contract, Outcome outcome, Side side) {
-        this(liquidity, contract, outcome, side, (book, maker, price) -> 0);
+    public DistanceOrigin(Liquidity liquidity, String contract, Outcome outcome, Side side) {
+        this(liquidity, contract, outcome, side, OtherFirms.INDEXED);
     }
 
     /** @param desks for a standby, whose own books lack the children of orders that are changing */
-    public MarketPrice(Liquidity liquidity, String contract, Outcome outcome, Side side, OwnSizes desks) {
+    public DistanceOrigin(Liquidity liquidity, String contract, Outcome outcome, Side side, OwnSizes desks) {
         this.desks = desks;
         this.liquidity = liquidity;
         this.outcome = outcome;
@@ -41,7 +44,7 @@ public final class MarketPrice {
         }
     }
 
-    /** By what this replica has seen. A halted venue's frozen prices are the market only while no other venue has one. */
+    /** By what this replica has seen. A halted or suspect listing's prices are the market only while no other has one. */
     public OptionalInt seen() {
         long cost = market(false);
         cost = cost == NONE ? market(true) : cost;
@@ -49,46 +52,39 @@ public final class MarketPrice {
     }
 
     /** The cost of the best offer. With none, the best price on the order's own side stands in, and then the last of each. */
-    private long market(boolean withHalted) {
-        long offer = best(withHalted, side, this::shown);
+    private long market(boolean withUnsound) {
+        long offer = best(withUnsound, side, this::shown);
         // The offer of a silent feed still counts, unless the market has since moved past it.
         long silent = best(
-                withHalted,
+                withUnsound,
                 side,
-                (book, maker) -> book.stale() && !passed(book, maker, withHalted) ? book.lastPrice(maker) : 0);
+                (book, maker) -> book.stale() && !passed(book, maker, withUnsound) ? book.lastPrice(maker) : 0);
         long cost = Math.min(offer, silent);
-        cost = cost == NONE ? best(withHalted, side.opposite(), this::shown) : cost;
-        cost = cost == NONE ? best(withHalted, side, Book::lastPrice) : cost;
-        return cost == NONE ? best(withHalted, side.opposite(), Book::lastPrice) : cost;
+        cost = cost == NONE ? best(withUnsound, side.opposite(), this::shown) : cost;
+        cost = cost == NONE ? best(withUnsound, side, Book::lastPrice) : cost;
+        return cost == NONE ? best(withUnsound, side.opposite(), Book::lastPrice) : cost;
     }
 
-    private boolean passed(Book book, Side maker, boolean withHalted) {
-        long ownSide = best(withHalted, side.opposite(), this::shown);
+    private boolean passed(Book book, Side maker, boolean withUnsound) {
+        long ownSide = best(withUnsound, side.opposite(), this::shown);
         return ownSide != NONE && costOf(book.lastPrice(maker)) <= ownSide;
     }
 
     /** The best of the books' prices for this taker, as a cost to the order's side. A price of 0 is none. */
-    private long best(boolean withHalted, Side taker, ToIntBiFunction<Book, Side> priceOf) {
+    private long best(boolean withUnsound, Side taker, ToIntBiFunction<Book, Side> priceOf) {
         Side maker = outcome.side(taker, Outcome.YES).opposite();
         int best = 0;
         for (Book book : tradable) {
-            int price = withHalted || !book.halted() ? priceOf.applyAsInt(book, maker) : 0;
-            best = price != 0 && (best == 0 || maker.cost(price - best) > 0) ? price : best;
+            int price = withUnsound || (!book.halted() && !liquidity.crossed.suspect(book))
+                    ? priceOf.applyAsInt(book, maker)
+                    : 0;
+            best = BestPrice.better(maker, best, price);
         }
         return best == 0 ? NONE : costOf(best);
     }
 
-    /** Other firms' best price of YES, or 0. */
     private int shown(Book book, Side maker) {
-        Ladder ladder = book.side(maker);
-        for (int rank = 0; rank < ladder.depth(); rank++) {
-            int price = ladder.price(rank);
-            if (ladder.size(rank) > desks.at(book, maker, price)
-                    && liquidity.own(book).othersSize(maker, price, ladder.size(rank)) > 0) {
-                return price;
-            }
-        }
-        return 0;
+        return liquidity.others.likely(book, maker, desks);
     }
 
     private long costOf(int yesPrice) {
