@@ -129,6 +129,7 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [One way to date a FIX request](dating-fix-requests.md)
 - [How the command line dates a change](dating-commands.md)
 - [Exports by a cursor](exports-by-cursor.md)
+- [Bounding a FIX engine's clock by round trips](fix-clock-by-round-trips.md)
 - [Final answers over FIX: an epoch for each Logon](fix-epochs.md)
 - [One story for each FIX report](fix-reports.md)
 - [Continuing a stock FIX engine's session on any router](fix-sessions.md)

@@ -39,6 +39,11 @@ record ChangeRequest(SessionContext sessionContext, ApplicationRequest.Change me
 
     /** A ClOrdID that named no order can be given to one later, and a replay or a held-up message must not reach that order. If a later Logon has only sent this request's own order again, it sends this request again too. */
     boolean meantAnother(Order order) {
+        return meantAnother(order, 0);
+    }
+
+    /** @param laterMicros how much later than its date's start to suppose that it was sent */
+    private boolean meantAnother(Order order, long laterMicros) {
         Origin origin = origin();
         if (message.target().orderId() != null
                 || origin.id().equals(order.timeline().cancelId())) {
@@ -47,8 +52,8 @@ record ChangeRequest(SessionContext sessionContext, ApplicationRequest.Change me
         FixOrigin entry = order.submitted().options().fix();
         return (entry != null && entry.follows(sessionContext.finder().epoch().logon()))
                 || (origin.replayed()
-                        ? sessionContext.checkpoints().refused(origin.sequence()) || precedes(order)
-                        : heldUpPastItsNaming(order));
+                        ? sessionContext.checkpoints().refused(origin.sequence()) || precedes(order, laterMicros)
+                        : heldUpPastItsNaming(order, laterMicros));
     }
 
     /**
@@ -60,11 +65,11 @@ record ChangeRequest(SessionContext sessionContext, ApplicationRequest.Change me
     }
 
     /** An engine's own orders go by its Logons, and not by its clock. */
-    private boolean heldUpPastItsNaming(Order order) {
+    private boolean heldUpPastItsNaming(Order order, long laterMicros) {
         FixOrigin entry = order.submitted().options().fix();
         boolean firstName = order.key().clientOrderId().equals(message.target().clOrdId());
         boolean cancel = message instanceof ApplicationRequest.Cancel;
-        long sentMicros = sending.earliestButForTicks();
+        long sentMicros = sending.earliestButForTicks() + laterMicros;
         if ((firstName
                         && entry != null
                         && entry.precedes(sessionContext.finder().epoch().logon()))
@@ -108,15 +113,15 @@ record ChangeRequest(SessionContext sessionContext, ApplicationRequest.Change me
 
     /** The order that a cancel has found, unless the cancel is in doubt and a later Logon is there to send it again. */
     CompletableFuture<Order> unlessLeftBehind(Order order) {
-        CompletableFuture<?> dated =
-                meantAnother(order) ? sending.restateIfSetBack() : CompletableFuture.completedFuture(null);
+        boolean clockDecides = meantAnother(order) && !meantAnother(order, sending.doubtMicros());
+        CompletableFuture<?> dated = clockDecides ? sending.restate() : CompletableFuture.completedFuture(null);
         return dated.thenCompose(unused -> namedSince(order) && !meantAnother(order)
                 ? sessionContext.finder().unlessSuperseded(order)
                 : CompletableFuture.completedFuture(order));
     }
 
     /** For a replay. Its engine's own orders go by their numbers. Another engine's clock may be off, so the cluster's has a say. */
-    private boolean precedes(Order order) {
+    private boolean precedes(Order order, long laterMicros) {
         FixOrigin entry = order.submitted().options().fix();
         if (entry == null) {
             return date().latestMicros() + CLOCKS_MICROS < order.createdAtMicros();
@@ -128,7 +133,7 @@ record ChangeRequest(SessionContext sessionContext, ApplicationRequest.Change me
                 || (!own
                         && date().latestMicros() + CLOCKS_MICROS < dateOf(order).latestMicros())
                 || (origin().staleAtMicros() < entry.staleAtMicros()
-                        && date().earliestMicros() < order.createdAtMicros() + CLOCKS_MICROS);
+                        && date().earliestMicros() + laterMicros < order.createdAtMicros() + CLOCKS_MICROS);
     }
 
     void lookUp(Subject subject, Consumer<Order> found, Consumer<Refusal> refused) {

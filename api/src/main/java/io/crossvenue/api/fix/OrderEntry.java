@@ -35,13 +35,15 @@ final class OrderEntry {
     private final OrderKey key;
     private final long token;
     private final FixOrigin message;
-    private final ChangeDate date;
+    private final RequestDates.Sending sending;
     private final CompletableFuture<Boolean> known = new CompletableFuture<>();
     private final CompletableFuture<Boolean> answered = new CompletableFuture<>();
     private long floodRetryNs = ClusterRequests.RETRY_NS;
     /** Set while the next attempt is waiting for its time. */
     private @Nullable CompletableFuture<Boolean> retryDue;
 
+    private ChangeDate date;
+    private boolean redated;
     private boolean inDoubt;
     private boolean toldPending;
     private boolean givenUp;
@@ -61,7 +63,8 @@ final class OrderEntry {
                 sessionContext.finder().epoch().logon(),
                 Math.max(1, origin.resent() ? origin.decided().earliestMicros() : origin.transactMicros()),
                 origin.numberIn(sessionContext.checkpoints().numbering()));
-        date = sessionContext.dates().next(origin).ofOrder();
+        sending = sessionContext.dates().next(origin);
+        date = sending.ofOrder();
         inDoubt = origin.resent();
     }
 
@@ -156,7 +159,9 @@ final class OrderEntry {
                                                     ? Answers.NOT_AVAILABLE
                                                     : Answers.NOT_ACCEPTED,
                                             refusal));
-                            if (refusal.code() == RefusalCode.DISMISSED) {
+                            if (refusal.kind() == Refusal.Kind.OVERTAKEN && !redated && sending.mayBeTooEarly()) {
+                                redate(terms);
+                            } else if (refusal.code() == RefusalCode.DISMISSED) {
                                 // That bars only new orders. A cancel or a held-up replacement may have the ClOrdID.
                                 ruleOut(terms, refusal, "its terms differ");
                             } else if (refusal.kind() == Refusal.Kind.NEVER_ENTERED) {
@@ -177,6 +182,16 @@ final class OrderEntry {
                                         rejectMessage);
                             }
                         });
+    }
+
+    /** One slow answer, or none yet, can date an order before a cancel-all that it followed. So it gets a second chance. */
+    @SuppressWarnings("FutureReturnValueIgnored")
+    private void redate(Terms terms) {
+        redated = true;
+        sending.restate().thenRun(() -> sessionContext.calls().tasks().run(() -> {
+            date = sending.ofOrder();
+            attempt(terms);
+        }));
     }
 
     private Timing timing(Front front) {

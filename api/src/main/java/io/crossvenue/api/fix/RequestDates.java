@@ -7,12 +7,13 @@ import io.crossvenue.api.fix.request.Origin;
 import io.crossvenue.api.fix.session.ClockProbe;
 import io.crossvenue.api.fix.session.TraderClock;
 import io.crossvenue.core.ChangeDate;
+import io.crossvenue.router.call.LastWord;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Dates one connection's requests, so that a leader can tell where they stand to other senders'. A message that seems old
- * was held up, or else comes from a clock that has been set back. So its date runs from what its clock says to its arrival,
- * until a reading of that clock narrows it.
+ * Dates one connection's requests, so that a leader can tell where they stand to other senders'. A date begins at the earliest
+ * time that the trader's clock allows, however prompt the message seems. A message that seems old was held up, or else comes from
+ * a clock that has been set back. So a date runs to the message's arrival, until a new reading of that clock narrows it.
  */
 final class RequestDates {
     /** Added to the place of each request that is no copy of one from before the connection's first new one. */
@@ -56,22 +57,22 @@ final class RequestDates {
 
         private final boolean old;
 
-        /** The messages before it had seemed old for longer than one hold-up explains. */
-        private boolean setBack;
+        /** How often the clock had been set when it came. */
+        private final int settings = clock.settings();
+
+        private final long sentAfterMicros;
 
         private Sending(Origin request, ChangeDate arrived) {
             this.arrived = arrived;
             sent = request.decided();
             copy = sent.backdated() || request.replayed();
-            setBack = !copy && clock.staysBehind(arrived.latestMicros());
             // In doubt, an order counts as before a mass cancel.
             long placeMicros = request.type().equals("q") ? sent.latestMicros() : sent.earliestMicros();
             old = firstNewMicros == 0 || (sent.backdated() && placeMicros < firstNewMicros);
-            stated = byTradersClock();
-        }
-
-        private ChangeDate byTradersClock() {
-            return span(clock.earliestAt(sent.earliestMicros()), clock.latestAt(sent.latestMicros()));
+            sentAfterMicros = copy ? 0 : clock.sentAfterMicros();
+            long earliestMicros =
+                    copy ? clock.earliestAt(sent.earliestMicros()) : clock.earliestSendingAt(sent.earliestMicros());
+            stated = span(earliestMicros, Math.max(earliestMicros, clock.latestAt(sent.latestMicros())));
         }
 
         /** By the trader's clock alone. */
@@ -79,15 +80,34 @@ final class RequestDates {
             return stated;
         }
 
-        /** If the clock seems to have been set back, this reads it and states the date anew. A link may as well have become slow. */
-        CompletableFuture<?> restateIfSetBack() {
-            if (!setBack) {
-                return CompletableFuture.completedFuture(null);
-            }
-            return probe.aheadMicros().thenRun(() -> {
-                setBack = false;
-                stated = byTradersClock();
+        /** Whether a new round trip could move the start of its date by enough to matter. */
+        boolean mayBeTooEarly() {
+            return doubtMicros() > (copy ? LATE_MICROS : LastWord.RESOLUTION_MICROS);
+        }
+
+        /** How much of that date's width is the offset's. */
+        long doubtMicros() {
+            long ownMicros = sent.latestMicros() - sent.earliestMicros() + 2 * clock.tickMicros();
+            return Math.max(0, stated.latestMicros() - stated.earliestMicros() - ownMicros);
+        }
+
+        /** Reads the clock, and states the date anew. The result says whether an answer came in time. */
+        CompletableFuture<Boolean> restate() {
+            return probe.aheadMicros().thenApply(ahead -> {
+                ahead.ifPresent(this::restateBy);
+                return ahead.isPresent();
             });
+        }
+
+        /** A clock that was set meanwhile may have been set before the message or after it, so the date then spans both. */
+        private void restateBy(long aheadMicros) {
+            long earliestMicros = Math.max(sentAfterMicros, clock.earliestAt(sent.earliestMicros()));
+            long latestMicros = Math.max(
+                    earliestMicros,
+                    copy ? clock.latestAt(sent.latestMicros()) : sent.latestMicros() + clock.tickMicros() + aheadMicros);
+            stated = settings == clock.settings()
+                    ? span(earliestMicros, latestMicros).noEarlierThan(stated.earliestMicros())
+                    : span(Math.min(earliestMicros, stated.earliestMicros()), Math.max(latestMicros, stated.latestMicros()));
         }
 
         /** The start of that date, if a coarse clock was about to move on. */
@@ -100,14 +120,9 @@ final class RequestDates {
             return old;
         }
 
-        /** An order waits for no reading of the clock, since it can be refused in doubt. The next ones gain from that reading. */
-        @SuppressWarnings("FutureReturnValueIgnored")
+        /** An order waits for no reading of the clock, since it can be refused in doubt. */
         ChangeDate ofOrder() {
-            if (isVague(stated) || (!copy && clock.staysBehind(arrived.latestMicros()))) {
-                probe.aheadMicros();
-            }
-            boolean prompt = !copy && arrived.earliestMicros() - stated.earliestMicros() <= LATE_MICROS;
-            ChangeDate date = widest().noEarlierThan(prompt ? arrived.earliestMicros() : 0);
+            ChangeDate date = widest();
             ordersMicros = Math.max(ordersMicros, date.earliestMicros());
             oldOrdersMicros = Math.max(oldOrdersMicros, old ? date.earliestMicros() : 0);
             return date;
@@ -116,44 +131,23 @@ final class RequestDates {
         /** It follows the orders before it on the connection. A copy may not, if one of those has lost its first time. */
         CompletableFuture<ChangeDate> ofMassCancel() {
             long afterMicros = old ? oldOrdersMicros : ordersMicros;
-            long earliestMicros = copy ? 0 : Math.max(afterMicros, seemsOld() ? 0 : arrived.earliestMicros());
-            return narrowed()
-                    .thenApply(date -> span(date.earliestMicros(), Math.max(date.latestMicros(), afterMicros))
-                            .noEarlierThan(earliestMicros));
-        }
-
-        /** A date that is vague waits a little for a reading of the trader's clock. */
-        @SuppressWarnings("FutureReturnValueIgnored")
-        CompletableFuture<ChangeDate> narrowed() {
             ChangeDate widest = widest();
-            if (!isVague(widest)) {
-                return CompletableFuture.completedFuture(widest);
-            } else if (!copy && clock.staysBehind(arrived.latestMicros())) {
-                probe.aheadMicros();
-                return CompletableFuture.completedFuture(widest);
-            }
-            return probe.aheadMicros().thenApply(ahead -> ahead.isPresent() ? narrowedBy(ahead.getAsLong()) : widest);
+            boolean wide = widest.latestMicros() - widest.earliestMicros() > LATE_MICROS + 2 * clock.tickMicros();
+            return narrowedIf(wide)
+                    .thenApply(date -> span(date.earliestMicros(), Math.max(date.latestMicros(), afterMicros))
+                            .noEarlierThan(copy ? 0 : afterMicros));
         }
 
-        /** A clock that was set meanwhile may have been set before the message or after it. */
-        private ChangeDate narrowedBy(long aheadMicros) {
-            long earliestMicros = clock.earliestAt(sent.earliestMicros());
-            long latestMicros =
-                    copy ? clock.latestAt(sent.latestMicros()) : sent.latestMicros() + clock.tickMicros() + aheadMicros;
-            if (latestMicros + LATE_MICROS < stated.earliestMicros()) {
-                return stated;
-            }
-            boolean wasSet = earliestMicros > stated.latestMicros();
-            return span(wasSet ? 0 : Math.min(earliestMicros, latestMicros), latestMicros)
-                    .noEarlierThan(stated.earliestMicros());
+        /** A distant engine's dates are always wide, so only a replacement that seems old waits for a reading of the clock. */
+        CompletableFuture<ChangeDate> ofReplacement() {
+            return narrowedIf(!copy && arrived.latestMicros() - stated.latestMicros() > LATE_MICROS);
         }
 
-        private boolean isVague(ChangeDate date) {
-            return date.latestMicros() - date.earliestMicros() > LATE_MICROS + 2 * clock.tickMicros();
-        }
-
-        private boolean seemsOld() {
-            return clock.slowLink() || arrived.earliestMicros() - stated.latestMicros() > LATE_MICROS;
+        private CompletableFuture<ChangeDate> narrowedIf(boolean worthAWait) {
+            ChangeDate widest = widest();
+            return worthAWait
+                    ? restate().thenApply(read -> read ? stated : widest)
+                    : CompletableFuture.completedFuture(widest);
         }
 
         private ChangeDate widest() {

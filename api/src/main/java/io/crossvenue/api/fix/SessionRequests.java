@@ -138,7 +138,7 @@ final class SessionRequests {
         OrderKey own = sessionContext.ownKey(replace);
         ChangeRequest change = received(replace);
         Given about = trace(replace.target(), replace.origin().sequence());
-        CompletableFuture<ChangeDate> timed = change.sending().narrowed();
+        CompletableFuture<ChangeDate> timed = change.sending().ofReplacement();
         requests.takeReplacement(
                 own,
                 about.subject(),

@@ -40,8 +40,9 @@
  * still Pending New is then not tried again.
  *
  * <p>If SendingTime has no milliseconds, or OrigClOrdID does not name the last amendment, a replacement can be refused
- * within 2 s of an amendment from elsewhere, or just after the engine's clock is set back. A replacement or a mass
- * cancel that seems over 50 ms old can wait half a second for the answer to a TestRequest, which shows whether it is.
+ * within 2 s of an amendment from elsewhere, or just after the engine's clock is set back. A replacement that seems over
+ * 50 ms old, or a mass cancel that may be, can wait half a second for the answer to a TestRequest. So can an order or a
+ * cancel that would be refused for its date alone.
  *
  * <p>A resent order or mass cancel whose TransactTime is from before the connection's first new request counts as sent
  * before all of that connection's new requests.

@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 
 /** A mass cancel ends or bars the orders that came before it and no later ones, whichever of them is held up. */
@@ -77,33 +76,34 @@ class MassCancelOrderTest {
         long decidedMicros = bench.cluster.all().get(0).decidedAtMicros();
         pause();
 
-        cancelAllDated(decidedMicros - 151_000, spanMillis);
+        var unused = cancelAllDated(decidedMicros - 151_000, spanMillis);
         assertThat(open()).containsExactly("order");
 
-        cancelAllDated(decidedMicros - 140_000, spanMillis);
+        assertThat(cancelAllDated(decidedMicros - 140_000, spanMillis)).isCompletedExceptionally();
+        assertThat(open()).containsExactly("order");
+
+        assertThat(cancelAllDated(decidedMicros - 90_000, spanMillis)).isCompleted();
         assertThat(open()).isEmpty();
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the 150 ms count from the date, and not from the sending",
-            withExceptions = AssertionError.class)
     void itSparesThemAlsoWhenTheKernelDatesItOneTickLate() {
         long tickMicros = 4_000;
         other.send("D", "11=order|" + BUY_100);
         long sentMicros = bench.cluster.all().get(0).decidedAtMicros() - 152_000;
         pause();
 
-        cancelAllDated(sentMicros + tickMicros, 0);
+        var unused = cancelAllDated(sentMicros + tickMicros, 0);
 
         assertThat(open()).containsExactly("order");
     }
 
-    @SuppressWarnings("FutureReturnValueIgnored")
-    private void cancelAllDated(long earliestMicros, int spanMillis) {
-        bench.cluster.cancelAll(
+    private CompletableFuture<?> cancelAllDated(long earliestMicros, int spanMillis) {
+        CompletableFuture<?> answer = bench.cluster.cancelAll(
                 OrderSelection.allOf("alice"),
                 Timing.arrived(earliestMicros, earliestMicros + spanMillis * 1_000L, earliestMicros, 1));
+        bench.settle();
+        return answer;
     }
 
     @Test

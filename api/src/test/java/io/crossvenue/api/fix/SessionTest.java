@@ -302,7 +302,7 @@ class SessionTest {
 
         assertThat(alice.heard(35, 34, 43, 123, 36, 7, 148))
                 .containsExactly(
-                        "35=4 34=83 43=Y 123=Y 36=5701", "35=2 34=5701 7=1", "35=B 34=5702 148=gap", "35=8 34=5703");
+                        "35=4 34=83 43=Y 123=Y 36=5701", "35=2 34=5701 7=1", "35=B 34=5703 148=gap", "35=8 34=5704");
     }
 
     @Test
@@ -371,7 +371,7 @@ class SessionTest {
         alice.nextOut--;
         alice.send("D", "11=a|" + BUY_100);
 
-        assertThat(alice.heard(35, 58)).containsExactly("35=5 58=MsgSeqNum too low, expecting 3 but received 2");
+        assertThat(alice.heard(35, 58)).containsExactly("35=5 58=MsgSeqNum too low, expecting 4 but received 3");
     }
 
     @Test
@@ -388,7 +388,7 @@ class SessionTest {
         assertThat(resent)
                 .extracting(message -> RawTrader.show(message, 35, 34, 43, 36, 11))
                 .containsExactly(
-                        "35=4 34=1 43=Y 36=3", "35=8 34=3 43=Y 11=a", "35=4 34=4 43=Y 36=5", "35=8 34=5 43=Y 11=b");
+                        "35=4 34=1 43=Y 36=4", "35=8 34=4 43=Y 11=a", "35=4 34=5 43=Y 36=6", "35=8 34=6 43=Y 11=b");
         assertThat(resent.get(1)).containsEntry(122, firstSent);
     }
 
@@ -401,7 +401,7 @@ class SessionTest {
 
         alice.send("2", "7=" + alice.take().get(0).get(34) + "|16=0");
 
-        assertThat(alice.heard(35, 58)).singleElement().asString().startsWith("35=5 58=reports from 3 are no longer");
+        assertThat(alice.heard(35, 58)).singleElement().asString().startsWith("35=5 58=reports from 4 are no longer");
     }
 
     @Test
@@ -548,7 +548,7 @@ class SessionTest {
 
         bench.pass(11);
 
-        assertThat(alice.heard(35, 58)).last().asString().startsWith("35=5 58=the ResendRequest from 3 was not");
+        assertThat(alice.heard(35, 58)).last().asString().startsWith("35=5 58=the ResendRequest from 4 was not");
     }
 
     @Test

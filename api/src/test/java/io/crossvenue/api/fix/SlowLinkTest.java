@@ -5,6 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A link that holds up every message equally, the Logon included, does not pass for a clock that is behind. */
 class SlowLinkTest {
@@ -56,7 +60,7 @@ class SlowLinkTest {
     }
 
     @Test
-    void aClockThatIsBehindOnAQuickLinkCostsOneTestRequestAndNoOrder() {
+    void aClockThatIsBehindOnAQuickLinkCostsNoOrderAndOnlyTheRegularTestRequests() {
         RawTrader behind = logOn(0, -2);
         other.send("q", CANCEL_ALL + other.time(0));
         bench.pass(1);
@@ -67,7 +71,7 @@ class SlowLinkTest {
         assertThat(bench.cluster.named("new").stop()).isNull();
         assertThat(behind.all)
                 .filteredOn(message -> message.getOrDefault(112, "").startsWith("clock:"))
-                .hasSize(1);
+                .hasSizeBetween(2, 3);
     }
 
     @Test
@@ -98,12 +102,101 @@ class SlowLinkTest {
                 .hasSize(3);
     }
 
+    @ParameterizedTest
+    @CsvSource({"200, 0", "2000, 2", "2000, 30"})
+    void neitherAShortDelayNorAClockThatIsAheadHidesIt(int delayMillis, int clockOffsetSec) {
+        RawTrader slow = logOn(Duration.ofMillis(delayMillis), clockOffsetSec);
+
+        checkHeldOrderStaysOut(slow, Duration.ofMillis(delayMillis / 2));
+    }
+
+    @Test
+    void norDoesAnEngineThatHasYetToAnswer() {
+        RawTrader slow = bench.connect("engine");
+        slow.linkDelay = Duration.ofSeconds(2);
+        slow.send("A", "98=0|108=30|141=Y|553=alice|554=alice-key-for-tests");
+
+        checkHeldOrderStaysOut(slow, Duration.ofSeconds(1));
+    }
+
+    @Test
+    void norDoesAClockThatJumpsAheadAsTheLinkBecomesSlow() {
+        RawTrader slow = logOn(0, 0);
+        slow.clockOffsetSec = 5;
+        slow.linkDelay = Duration.ofSeconds(2);
+
+        checkHeldOrderStaysOut(slow, Duration.ofSeconds(1));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"45, 0, 0", "200, 0, 0", "2000, 2, 2", "2000, 0, 5"})
+    void aMassCancelSparesAnOrderFrom151MsLater(int delayMillis, int clockOffsetSec, int laterOffsetSec) {
+        RawTrader slow = logOn(Duration.ofMillis(delayMillis), clockOffsetSec);
+        slow.clockOffsetSec = laterOffsetSec;
+        bench.cluster.down = true;
+        slow.queue("q", CANCEL_ALL + slow.time(laterOffsetSec));
+        bench.world.runFor(Duration.ofMillis(151));
+        bench.cluster.down = false;
+
+        other.send("D", "11=later|" + BUY_100);
+        bench.pass(5);
+
+        assertThat(slow.heard(35)).contains("35=r");
+        assertThat(bench.cluster.named("later").stop()).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"D", "F"})
+    void aClockThatIsBehindCostsNoRequestThatComesBeforeItsFirstAnswer(String type) {
+        other.send("q", CANCEL_ALL + other.time(0));
+        other.send("D", "11=theirs|" + BUY_100);
+        bench.pass(1);
+        RawTrader behind = bench.connect("engine");
+        behind.clockOffsetSec = -10;
+
+        behind.write(RawTrader.frame(behind.body("A", "98=0|108=30|141=Y|553=alice|554=alice-key-for-tests"))
+                + RawTrader.frame(behind.body(type, "11=new|" + (type.equals("D") ? BUY_100 : "41=theirs|55=RAIN|54=1"))));
+        bench.pass(1);
+
+        assertThat(behind.heard(11, 39)).contains(type.equals("D") ? "11=new 39=0" : "11=new 39=4");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "no round trip shows what a clock read before its connection",
+            withExceptions = AssertionError.class)
+    void aResentMassCancelSparesALaterOrderThoughItsClockWasSetBackMeanwhile() {
+        String cancel = "97=Y|" + CANCEL_ALL + other.time(2);
+        bench.pass(1);
+        other.send("D", "11=later|" + BUY_100);
+        bench.pass(2);
+
+        logOn(0, 0).send("q", cancel);
+
+        assertThat(bench.cluster.named("later").stop()).isNull();
+    }
+
+    private void checkHeldOrderStaysOut(RawTrader slow, Duration untilCancel) {
+        slow.queue("D", "11=held|" + BUY_100);
+        bench.world.runFor(untilCancel);
+
+        other.send("q", CANCEL_ALL + other.time(0));
+        bench.pass(5);
+
+        assertThat(bench.cluster.all()).isEmpty();
+        assertThat(slow.heard(11, 39)).containsExactly("11=held 39=8");
+    }
+
     private RawTrader logOn(int delaySec, int clockOffsetSec) {
+        return logOn(Duration.ofSeconds(delaySec), clockOffsetSec);
+    }
+
+    private RawTrader logOn(Duration delay, int clockOffsetSec) {
         RawTrader engine = bench.connect("engine");
-        engine.linkDelay = Duration.ofSeconds(delaySec);
+        engine.linkDelay = delay;
         engine.clockOffsetSec = clockOffsetSec;
         engine.send("A", "98=0|108=30|141=Y|553=alice|554=alice-key-for-tests");
-        bench.pass(2 * delaySec + 1);
+        bench.world.runFor(delay.multipliedBy(2).plusSeconds(1));
         return engine;
     }
 }

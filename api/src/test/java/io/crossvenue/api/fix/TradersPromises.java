@@ -18,7 +18,7 @@ final class TradersPromises {
     private static final long TOGETHER_MICROS = 60_000;
 
     /** A mass cancel may end an order that followed it by this much. */
-    private static final long REACH_MICROS = 150_000 + TOGETHER_MICROS;
+    private static final long REACH_MICROS = 150_000;
 
     final List<Request> orders = new ArrayList<>();
 

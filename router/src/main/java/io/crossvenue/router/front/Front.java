@@ -135,7 +135,7 @@ public interface Front {
     /**
      * Completes once each shard that may have such orders has saved the cancel, and fails with {@link PartlySaved} if only
      * some have. A repeat must have the same timing or name, and then cancels nothing more. It fails with
-     * {@code HELD_UP} if its date is so vague that it has spared an order which may have come first.
+     * {@code HELD_UP} if the dates are so close or so vague that it has spared an order which may have come first.
      *
      * @param behind the orders that follow it on its FIX connection
      */

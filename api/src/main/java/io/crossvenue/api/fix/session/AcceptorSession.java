@@ -32,7 +32,7 @@ public final class AcceptorSession extends FixLink implements MessageSink {
     private final ResendRequests resendRequests;
     private final ClockProbe clockProbe;
     private final ReadProbe readProbe;
-    private final TraderClock traderClock = new TraderClock();
+    private final TraderClock traderClock;
     private final SessionCharset charset = new SessionCharset(this);
     private SequenceNumbers sequenceNumbers = new SequenceNumbers();
     private InboundQueue inbound = new InboundQueue();
@@ -59,6 +59,7 @@ public final class AcceptorSession extends FixLink implements MessageSink {
         this.loop = loop;
         this.clock = clock;
         resendRequests = new ResendRequests(loop, this, () -> inbound);
+        traderClock = new TraderClock(clock.micros() - clock.waitedMicros());
         clockProbe = new ClockProbe(loop, this, clock, traderClock);
         readProbe = new ReadProbe(loop, this);
         this.application = application;
@@ -321,7 +322,7 @@ public final class AcceptorSession extends FixLink implements MessageSink {
     }
 
     private void checkSender(Inbound message) {
-        Header.checkSender(message, targetCompId(), COMP_ID, clock, traderClock);
+        Header.checkSender(message, targetCompId(), COMP_ID, clock, clockProbe);
     }
 
     private boolean passIfNext(long sequence) {

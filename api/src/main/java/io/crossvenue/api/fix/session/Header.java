@@ -80,7 +80,7 @@ public final class Header {
     }
 
     /** What ends the session: another sender, or a wrong clock. A malformed field is left for {@link #checkForm}. */
-    static void checkSender(Inbound message, String theirs, String ours, SessionClock clock, TraderClock traderClock) {
+    static void checkSender(Inbound message, String theirs, String ours, SessionClock clock, ClockProbe probe) {
         try {
             if (!message.text(Tag.SENDER_COMP_ID).equals(theirs)
                     || !message.text(Tag.TARGET_COMP_ID).equals(ours)) {
@@ -93,7 +93,7 @@ public final class Header {
             if (Math.abs(sentMicros - clock.nearest(sentMicros)) > AGE_MICROS_MAX) {
                 throw wrongTime(Tag.SENDING_TIME, "SendingTime(52) is over 2 minutes from the cluster's clock");
             }
-            traderClock.heard(message.text(Tag.SENDING_TIME), sentMicros, clock.micros(), clock.waitedMicros());
+            probe.arrived(message.text(Tag.SENDING_TIME), sentMicros);
             if (message.firstSentMicros() > sentMicros) {
                 throw wrongTime(Tag.ORIG_SENDING_TIME, "OrigSendingTime(122) is after SendingTime(52)");
             }

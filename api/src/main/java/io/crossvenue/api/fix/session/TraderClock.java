@@ -3,110 +3,120 @@ package io.crossvenue.api.fix.session;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Turns a trader's SendingTimes into the cluster's time. It goes by the quickest of the session's recent messages, so a
- * message that was held up on its way keeps the date at which it left. A router that has stalled cannot tell how quick a
- * message was, so the offset between the clocks has two bounds. A link that holds up every message looks like a clock that
- * is behind, and only a round trip tells them apart.
+ * Turns a trader's SendingTimes into the cluster's time. The offset between the two clocks has two bounds, and is never estimated.
+ * No message arrives before it was sent, which gives the upper bound. No answer is sent before its question, which gives the lower.
+ * The bounds lie one round trip apart, so a slow link makes dates wide, and not wrong.
  */
 public final class TraderClock {
-    /** Either clock may drift or be set, so old readings lapse. */
-    private static final long WINDOW_MICROS = TimeUnit.MINUTES.toMicros(1);
+    /** Either clock may drift, so each bound rests only on this period and the one before. */
+    static final long PERIOD_MICROS = TimeUnit.SECONDS.toMicros(30);
 
-    /** A message that seems no older than this counts as prompt. */
+    /** A message that seems no older than this counts as prompt. A coarse clock can also seem this far off. */
     public static final long LATE_MICROS = 50_000;
-    /** Messages that were held up together come within this time of each other. */
-    private static final long BURST_MICROS = 250_000;
-
-    /** No journey over a sound link takes this long. */
-    private static final long JOURNEY_MAX_MICROS = 250_000;
-
-    /** An engine that was merely busy answers a later question quickly. */
-    private static final int QUESTIONS_IN_WINDOW = 3;
 
     private static final int WHOLE_SECONDS_LENGTH = "yyyyMMdd-HH:mm:ss".length();
 
-    // How far the cluster's clock was ahead of a SendingTime on arrival, at most, in this window and the one before.
-    private long aheadMicros = Long.MAX_VALUE;
-    private long aheadBeforeMicros = Long.MAX_VALUE;
+    /** How far the cluster's clock is ahead of the trader's, at least and at most. */
+    private final Bound least = new Bound(1);
 
-    /** And how far at least, but for the quickest journey. */
-    private long leastAheadMicros = Long.MAX_VALUE;
+    private final Bound most = new Bound(-1);
 
-    /** How far ahead round trips have shown it to be. Until they do, the trader's clock is taken to be right. */
-    private long provenAheadMicros;
-
-    /** Even after the last round trip, more of the offset was unproven than a journey explains. */
-    private boolean slowLink;
-
-    private int askedInWindow;
-    private boolean answerAwaited;
-    private long windowMicros;
     private long tickMicros;
-    /** When the first came of the messages that have all seemed old since; else 0. */
-    private long lateSinceMicros;
+    private long askedMicros;
+    private boolean measured;
+    private boolean jumpedAhead;
+    private int settings;
 
-    /** @param waitedMicros for how long the message may have lain unread on this machine */
-    void heard(String sendingTime, long sentMicros, long nowMicros, long waitedMicros) {
-        if (Math.abs(nowMicros - windowMicros) > WINDOW_MICROS) {
-            windowMicros = nowMicros;
-            aheadBeforeMicros = aheadMicros;
-            aheadMicros = Long.MAX_VALUE;
-            askedInWindow = 0;
-            answerAwaited = false;
+    /** The tightest of the recent values. */
+    private static final class Bound {
+        private final int tighter;
+        private long sinceMicros;
+        private long current;
+        private long before;
+
+        /** @param tighter 1 if a greater value is, and else -1 */
+        Bound(int tighter) {
+            this.tighter = tighter;
         }
-        aheadMicros = Math.min(aheadMicros, nowMicros - sentMicros);
+
+        long micros() {
+            return tightest(current, before);
+        }
+
+        void add(long micros, long nowMicros) {
+            long ageMicros = Math.abs(nowMicros - sinceMicros);
+            if (ageMicros < PERIOD_MICROS) {
+                current = tightest(current, micros);
+            } else {
+                before = ageMicros < 3 * PERIOD_MICROS ? current : micros;
+                current = micros;
+                sinceMicros = nowMicros;
+            }
+        }
+
+        void restart(long micros, long nowMicros) {
+            current = micros;
+            before = micros;
+            sinceMicros = nowMicros;
+        }
+
+        private long tightest(long one, long other) {
+            return tighter * Math.max(tighter * one, tighter * other);
+        }
+    }
+
+    /** @param openedMicros the earliest that the connection can have reached this machine */
+    TraderClock(long openedMicros) {
+        askedMicros = openedMicros;
+    }
+
+    void heard(String sendingTime, long sentMicros, long nowMicros) {
+        long aheadMicros = nowMicros - sentMicros;
+        if (tickMicros == 0) {
+            // The Logon follows the opening of its connection. That may have been slow too, so a clock is not yet believed to be behind.
+            least.restart(Math.min(0, askedMicros - sentMicros), nowMicros);
+            most.restart(aheadMicros, nowMicros);
+        }
         tickMicros = sendingTime.length() == WHOLE_SECONDS_LENGTH ? 1_000_000 : 1_000;
-        narrow(nowMicros - waitedMicros - sentMicros, nowMicros - sentMicros);
-        if (nowMicros - latestAt(sentMicros) <= LATE_MICROS) {
-            lateSinceMicros = 0;
-        } else if (lateSinceMicros == 0) {
-            lateSinceMicros = nowMicros;
+        most.add(aheadMicros, nowMicros);
+        if (!jumpedAhead && aheadMicros + tickMicros + LATE_MICROS < least.micros()) {
+            jumpedAhead = true;
+            measured = false;
+            settings++;
+        }
+        if (aheadMicros + tickMicros < least.micros()) {
+            least.restart(aheadMicros, nowMicros);
         }
     }
 
-    /** A message that seems old says nothing of the offset, and one below the lower bound shows that this was wrong. */
-    private void narrow(long leastMicros, long mostMicros) {
-        if (mostMicros + tickMicros + LATE_MICROS < leastAheadMicros) {
-            leastAheadMicros = leastMicros;
-        } else if (leastMicros <= mostAheadMicros() + tickMicros + LATE_MICROS) {
-            leastAheadMicros = Math.min(Math.max(leastAheadMicros, leastMicros), mostAheadMicros());
+    /** The message, which has been {@link #heard}, answers a question that was asked at this time. */
+    void answered(long questionMicros, long sentMicros, long nowMicros) {
+        if (questionMicros > latestAt(sentMicros)) {
+            most.restart(nowMicros - sentMicros, nowMicros); // It has been set back.
+            settings++;
         }
-    }
-
-    /** The message answers a question of ours, so it was not sent before that. If it seems so, its clock has been set back. */
-    void answered(long askedMicros, long sentMicros, long nowMicros) {
-        if (askedMicros > latestAt(sentMicros)) {
-            aheadMicros = nowMicros - sentMicros;
-            aheadBeforeMicros = Long.MAX_VALUE;
+        if (jumpedAhead) {
+            least.restart(questionMicros - sentMicros, nowMicros);
         }
-        leastAheadMicros = Math.min(Math.max(leastAheadMicros, askedMicros - sentMicros), mostAheadMicros());
-        provenAheadMicros = Math.max(Math.min(provenAheadMicros, mostAheadMicros()), askedMicros - sentMicros);
-        slowLink = mayBeSlowLink();
-        answerAwaited = false;
+        least.add(questionMicros - sentMicros, nowMicros);
+        askedMicros = Math.max(askedMicros, questionMicros);
+        jumpedAhead = false;
+        measured = true;
     }
 
-    /** Whether to ask now if the trader's clock is really as far behind as it seems. */
-    boolean takeQuestion() {
-        if (answerAwaited || askedInWindow == QUESTIONS_IN_WINDOW || !mayBeSlowLink()) {
-            return false;
-        }
-        askedInWindow++;
-        answerAwaited = true;
-        return true;
+    /** Whether a round trip has bounded the clock since it was last seen to jump. */
+    boolean measured() {
+        return measured;
     }
 
-    private boolean mayBeSlowLink() {
-        return leastAheadMicros - provenAheadMicros > JOURNEY_MAX_MICROS + tickMicros;
+    /** How far apart the bounds are. */
+    long doubtMicros() {
+        return most.micros() - least.micros();
     }
 
-    /** Whether messages have seemed old for longer than one hold-up explains, as they do after a clock is set back. */
-    public boolean staysBehind(long nowMicros) {
-        return lateSinceMicros != 0 && nowMicros - lateSinceMicros > BURST_MICROS;
-    }
-
-    /** Whether the last round trip showed that all messages may be held up. */
-    public boolean slowLink() {
-        return slowLink;
+    /** Grows whenever the clock is found to have been set. */
+    public int settings() {
+        return settings;
     }
 
     /** For how long the trader's clock shows one time. */
@@ -114,19 +124,23 @@ public final class TraderClock {
         return tickMicros;
     }
 
-    /** The earliest that the cluster's clock can have shown while the trader's showed this, but for a message's journey. */
+    /** Whatever its clock says, the message that is being handled was sent after this time. It is 0 if that is not known. */
+    public long sentAfterMicros() {
+        return measured || jumpedAhead ? askedMicros : 0;
+    }
+
+    /** The earliest that the message that is being handled can have been sent, if it has this SendingTime. */
+    public long earliestSendingAt(long traderMicros) {
+        return jumpedAhead ? askedMicros : Math.max(earliestAt(traderMicros), sentAfterMicros());
+    }
+
+    /** The earliest that the cluster's clock can have shown while the trader's showed this. */
     public long earliestAt(long traderMicros) {
-        return traderMicros
-                - tickMicros
-                + (slowLink ? Math.min(leastAheadMicros, provenAheadMicros) : leastAheadMicros);
+        return traderMicros - tickMicros + least.micros();
     }
 
     /** The latest that the cluster's clock can have shown while the trader's showed this. */
     public long latestAt(long traderMicros) {
-        return traderMicros + tickMicros + mostAheadMicros();
-    }
-
-    private long mostAheadMicros() {
-        return Math.min(aheadMicros, aheadBeforeMicros);
+        return traderMicros + tickMicros + most.micros();
     }
 }

@@ -17,11 +17,16 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Which orders a cancel-all ends: those dated before the earliest time at which it may have been sent, give or take the clocks' error.
+ * Which orders a cancel-all ends: those dated before the earliest time at which it may have been sent, and just after.
+ * One margin cannot both end every earlier order and spare every order that came 150 ms later, since dates err either way. So there
+ * are two: it ends orders up to the first, and is not confirmed if it leaves one up to the second.
  *
  * @param leavesDoubt it spares an open order that may have come before it too, so it must not be confirmed
  */
 public record CancelReach(CancelCommand.CancelAll command, boolean leavesDoubt) {
+    /** It leaves 50 ms of the promised 150 for the errors of two dates. */
+    private static final long REACH_MICROS = 100_000;
+
     /** A date that spans more than this is vague. */
     private static final long EXACT_MICROS = 60_000;
 
@@ -38,7 +43,7 @@ public record CancelReach(CancelCommand.CancelAll command, boolean leavesDoubt) 
         long errorMicros = bars.mayHaveForgotten(trader, date, nowMicros) ? 0 : LastWord.TOLERANCE_MICROS;
         MassCancel cancel = new MassCancel(
                 call.orders(),
-                sentMicros(date) + errorMicros,
+                reachMicros(date, errorMicros),
                 nowMicros,
                 call.behind(),
                 epoch == null ? null : new SessionLogon(epoch.session().senderCompId(), epoch.logon()),
@@ -51,7 +56,7 @@ public record CancelReach(CancelCommand.CancelAll command, boolean leavesDoubt) 
         CancelAllBars.Bar attempt = bars.firstAttemptOf(bar);
         ChangeDate first = attempt.date();
         boolean takenOver = epoch != null && ledger.epochs().isTakenOver(epoch);
-        MassCancel saved = cancel.datedAs(attempt, sentMicros(first) + errorMicros);
+        MassCancel saved = cancel.datedAs(attempt, reachMicros(first, errorMicros));
         boolean leavesDoubt = anyUnstopped(
                 ledger,
                 trader,
@@ -83,6 +88,11 @@ public record CancelReach(CancelCommand.CancelAll command, boolean leavesDoubt) 
                 0,
                 order -> copy.selectsFromBefore(order, first.earliestMicros())
                         && ledger.kills().stopOf(order) == null);
+    }
+
+    /** A stated decision has no error of its own. */
+    private static long reachMicros(ChangeDate date, long errorMicros) {
+        return sentMicros(date) + (date.source() < 0 ? errorMicros : Math.min(errorMicros, REACH_MICROS));
     }
 
     /** A client that says when it decided is believed. */
