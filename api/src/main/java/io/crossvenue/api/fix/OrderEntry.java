@@ -188,10 +188,11 @@ final class OrderEntry {
     @SuppressWarnings("FutureReturnValueIgnored")
     private void redate(Terms terms) {
         redated = true;
-        sending.restate().thenRun(() -> sessionContext.calls().tasks().run(() -> {
-            date = sending.ofOrder();
-            attempt(terms);
-        }));
+        sending.restate()
+                .thenRun(() -> sessionContext.calls().tasks().run(() -> {
+                    date = sending.ofOrder();
+                    attempt(terms);
+                }));
     }
 
     private Timing timing(Front front) {

@@ -104,10 +104,14 @@ final class RequestDates {
             long earliestMicros = Math.max(sentAfterMicros, clock.earliestAt(sent.earliestMicros()));
             long latestMicros = Math.max(
                     earliestMicros,
-                    copy ? clock.latestAt(sent.latestMicros()) : sent.latestMicros() + clock.tickMicros() + aheadMicros);
+                    copy
+                            ? clock.latestAt(sent.latestMicros())
+                            : sent.latestMicros() + clock.tickMicros() + aheadMicros);
             stated = settings == clock.settings()
                     ? span(earliestMicros, latestMicros).noEarlierThan(stated.earliestMicros())
-                    : span(Math.min(earliestMicros, stated.earliestMicros()), Math.max(latestMicros, stated.latestMicros()));
+                    : span(
+                            Math.min(earliestMicros, stated.earliestMicros()),
+                            Math.max(latestMicros, stated.latestMicros()));
         }
 
         /** The start of that date, if a coarse clock was about to move on. */

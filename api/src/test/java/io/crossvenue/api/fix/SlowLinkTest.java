@@ -155,7 +155,8 @@ class SlowLinkTest {
         behind.clockOffsetSec = -10;
 
         behind.write(RawTrader.frame(behind.body("A", "98=0|108=30|141=Y|553=alice|554=alice-key-for-tests"))
-                + RawTrader.frame(behind.body(type, "11=new|" + (type.equals("D") ? BUY_100 : "41=theirs|55=RAIN|54=1"))));
+                + RawTrader.frame(
+                        behind.body(type, "11=new|" + (type.equals("D") ? BUY_100 : "41=theirs|55=RAIN|54=1"))));
         bench.pass(1);
 
         assertThat(behind.heard(11, 39)).contains(type.equals("D") ? "11=new 39=0" : "11=new 39=4");

@@ -39,7 +39,7 @@ final class ListedChildren {
             }
             // An unexplained cancel is judged only when the child's end is booked.
             boolean causeAwaited = ListedChild.CAUSE_AWAITED.equals(listed.reason());
-            if (!causeAwaited && !VenueReport.Found.UNEXPLAINED.equals(listed.reason())) {
+            if (!causeAwaited && !VenueReport.Found.isUnexplained(listed.reason())) {
                 watch.toldOf(page.asOfMicros());
             }
             if (!causeAwaited && showsItsEnd(listed, watch)) {

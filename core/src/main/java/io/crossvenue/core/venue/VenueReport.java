@@ -43,6 +43,13 @@ public sealed interface VenueReport {
          */
         public static final String UNEXPLAINED = "unexplained";
 
+        /** The same, for a child that the venue's times suggest never rested. Unless it is known to have, it is no sign of a pull. */
+        public static final String UNEXPLAINED_AT_ONCE = "unexplained-at-once";
+
+        public static boolean isUnexplained(String reason) {
+            return reason.equals(UNEXPLAINED) || reason.equals(UNEXPLAINED_AT_ONCE);
+        }
+
         /** A part that is missing fails in the adapter that left it out, and so ends only its session. */
         public Found {
             Objects.requireNonNull(state, "state");

@@ -326,6 +326,31 @@ class KalshiFeedTest implements FeedSession.Listener {
         assertThat(terms.get(0).fee().taker().quadratic()).isEqualTo(140_000);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"series_fee_change_arr", "event_fee_changes"})
+    void marketsCountAsPausedWhileAFeeMayHaveRisenUnseen(String list) {
+        open();
+        rewrite = answer -> answer.contains(list) ? answer.replace("200 OK", "503 No") : answer;
+
+        world.runFor(Duration.ofSeconds(12));
+        assertThat(states.get(0)).isEqualTo(SymbolState.OPEN);
+        world.runFor(Duration.ofSeconds(2));
+        assertThat(states.get(0)).isEqualTo(SymbolState.PAUSED);
+
+        rewrite = answer -> answer;
+        world.runFor(Duration.ofSeconds(9));
+        assertThat(states.get(0)).isEqualTo(SymbolState.OPEN);
+    }
+
+    @Test
+    void noMarketIsShownBeforeTheScheduledFeesAreKnown() {
+        rewrite = answer -> answer.contains("series_fee_change_arr") ? answer.replace("200 OK", "503 No") : answer;
+
+        open();
+
+        assertThat(states).doesNotContainValue(SymbolState.OPEN);
+    }
+
     /** The change is announced just after one read of the list, and the next read fails. */
     @Test
     void aFeeWithFifteenSecondsOfNoticeCountsOnTimeThoughAReadFails() {

@@ -11,7 +11,10 @@ import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
+import io.crossvenue.venue.config.Fault;
+import io.crossvenue.venue.config.Faults;
 import io.crossvenue.venue.config.OtherOrders;
+import io.crossvenue.venue.config.VenueEvent;
 import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.List;
@@ -103,6 +106,28 @@ class KalshiRulesTest {
         routers.offerAt("0.40");
         routers.runFor(100);
         assertThat(routers.trade("funded", 10).filled()).isEqualTo(10_00);
+    }
+
+    /** Reads that give whole seconds would look like this for a young child. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCancelByHandInABreakEndsItsOrderThoughAReadShowsNoTimePassing(boolean acknowledged) {
+        rewrite = answer -> answer.replaceAll(
+                "\"created_time\":(\"[^\"]*\"),\"last_update_time\":\"[^\"]*\"",
+                "\"created_time\":$1,\"last_update_time\":$1");
+        connect(routers, Map.of());
+        if (!acknowledged) {
+            routers.play(new VenueEvent.SetFaults(Faults.NONE.with(Fault.LOST_ACK, 1), 0.1));
+        }
+        routers.ask(front -> front.submit(Routers.key("resting"), Routers.RESTING));
+        routers.runFor(100);
+
+        routers.play(new VenueEvent.Cut(1.0));
+        routers.play(new VenueEvent.CancelByHand(null));
+        routers.runFor(12_000);
+
+        assertThat(routers.order("resting").stop()).isEqualTo(Stop.OPERATOR);
+        assertThat(routers.liveAtVenue()).isZero();
     }
 
     @Test

@@ -125,7 +125,7 @@ public final class RestPool {
         }
     }
 
-    /** Kalshi gives whole seconds. */
+    /** Kalshi's own 429 has no such header, but a gateway in front of it may send one. */
     private void obeyRetryAfter(Request request, FullHttpResponse response) {
         long seconds = Math.min(response.headers().getInt(HttpHeaderNames.RETRY_AFTER, 0), RETRY_AFTER_MAX_SEC);
         if (seconds > 0) {

@@ -29,6 +29,10 @@ final class MarketBook {
     private boolean malformed;
 
     private boolean feeRead;
+
+    /** Its fee was read, and may have changed unseen since, so it counts as paused. */
+    private boolean feeInDoubt;
+
     private @Nullable FeeSchedule fee;
 
     private record Level(boolean bid, int price, long size) {}
@@ -65,6 +69,7 @@ final class MarketBook {
     void charge(@Nullable FeeSchedule latest) {
         if (!feeRead) {
             feeRead = true;
+            feeInDoubt = false;
             fee = latest;
             if (shown()) {
                 show();
@@ -74,6 +79,15 @@ final class MarketBook {
             if (market != null && shown()) {
                 router.terms(key, new ListingTerms(market.tick(), 0, fee), market.grid());
             }
+        }
+    }
+
+    /** It lasts until the next {@link #charge}. */
+    void doubtFee() {
+        feeInDoubt |= feeRead;
+        feeRead = false;
+        if (described && feeInDoubt) {
+            show();
         }
     }
 
@@ -136,7 +150,7 @@ final class MarketBook {
             if (market.payout() != null) {
                 router.resolved(key, market.payout());
             }
-        } else if (malformed) {
+        } else if (malformed || feeInDoubt) {
             router.reset(key, FeedSession.SymbolState.PAUSED);
         } else if (shown()) {
             router.reset(key, FeedSession.SymbolState.OPEN);

@@ -18,6 +18,8 @@ import java.util.function.LongSupplier;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Reads what each market charges, and tells its book. A market names only its event, so events are read first, and then their
@@ -25,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * until its fee has been read, so the first few reads wait for no turn.
  */
 final class MarketFees {
+    private static final Logger LOG = LoggerFactory.getLogger(MarketFees.class);
+
     private static final int EVENTS_PER_READ = 50;
     private static final int EARLY_READS = 4;
 
@@ -44,24 +48,28 @@ final class MarketFees {
 
     private long lastTurnMicros;
     private int earlyReads;
+    private boolean listsAreFresh;
 
     MarketFees(Loop loop, RestPool reads, RecentFees recent, LongSupplier venueMicros) {
         this.venueMicros = venueMicros;
         this.loop = loop;
         this.reads = reads;
         this.recent = recent;
-        changes = new FeeChanges(
-                loop, reads, (level, listed) -> publishAll(recent.listed(level, listed, venueMicros.getAsLong())));
+        changes = new FeeChanges(loop, reads, (level, listed) -> {
+            publishAll(recent.listed(level, listed, venueMicros.getAsLong()));
+            checkLists();
+        });
         madeNs = loop.nowNs();
         lastTurnMicros = venueMicros.getAsLong();
         recent.forgetStaleReadings(lastTurnMicros);
+        listsAreFresh = recent.listsAreFresh(lastTurnMicros);
     }
 
     void follow(MarketBook book, String eventTicker) {
         Subject event = new Subject(Level.EVENT, eventTicker);
         booksByEvent.computeIfAbsent(event, first -> new LinkedHashSet<>()).add(book);
         dueNs.putIfAbsent(event, loop.nowNs());
-        if (recent.knows(event)) {
+        if (listsAreFresh && recent.knows(event)) {
             book.charge(feeOf(event));
         }
     }
@@ -84,6 +92,7 @@ final class MarketFees {
         long nowMicros = venueMicros.getAsLong();
         publishAll(recent.changing(lastTurnMicros, nowMicros + RISE_AHEAD_MICROS));
         lastTurnMicros = nowMicros;
+        checkLists();
         long nowNs = loop.nowNs();
         List<Subject> due = dueNs.entrySet().stream()
                 .filter(each -> nowNs - each.getValue() >= 0)
@@ -100,6 +109,18 @@ final class MarketFees {
         }
         if (!booksByEvent.isEmpty()) {
             changes.readIfDue();
+        }
+    }
+
+    /** While the lists of changes cannot be read, any fee may have risen unseen, so no market takes a child. */
+    private void checkLists() {
+        boolean were = listsAreFresh;
+        listsAreFresh = recent.listsAreFresh(venueMicros.getAsLong());
+        if (listsAreFresh && !were) {
+            booksByEvent.keySet().forEach(this::publish);
+        } else if (were && !listsAreFresh && !booksByEvent.isEmpty()) {
+            LOG.warn("Kalshi's lists of fee changes cannot be read, so its markets count as paused");
+            booksByEvent.values().forEach(books -> books.forEach(MarketBook::doubtFee));
         }
     }
 
@@ -162,7 +183,7 @@ final class MarketFees {
     }
 
     private void publish(Subject event) {
-        if (recent.knows(event)) {
+        if (listsAreFresh && recent.knows(event)) {
             FeeSchedule fee = feeOf(event);
             booksByEvent.getOrDefault(event, Set.of()).forEach(book -> book.charge(fee));
         }

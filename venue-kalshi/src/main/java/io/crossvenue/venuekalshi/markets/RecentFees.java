@@ -134,6 +134,12 @@ public final class RecentFees {
         return news;
     }
 
+    /** Whether every change that has begun by now, and that had the usual notice, has been listed. */
+    synchronized boolean listsAreFresh(long nowMicros) {
+        return listedMicros.size() == Level.values().length
+                && listedMicros.values().stream().allMatch(micros -> nowMicros - micros <= FeeChanges.NOTICE_MICROS);
+    }
+
     /** The subjects with a change after the first time, and by the second. */
     synchronized Set<Subject> changing(long afterMicros, long byMicros) {
         return changes.entrySet().stream()

@@ -102,15 +102,12 @@ final class OrderGroups {
 
     private void learn(JsonNode group) {
         String id = KalshiJson.text(group, "id");
-        if (group.path("is_auto_cancel_enabled").asBoolean()) {
-            noteTriggered(id);
-        }
         if (group.path("contracts_limit_fp").asDouble() == (double) contractsLimit && inUse(id) == null) {
             spent.add(new Fence(group.path("exchange_index").asInt(), id), true);
         }
     }
 
-    /** Learns which groups have been triggered, and which earlier sessions have left. */
+    /** Learns which groups earlier sessions have left. The list does not show which have been triggered. */
     private void readUntilAnswered() {
         if (!everRead && !reads.isClosed()) {
             reads.get(PATH, answer -> {

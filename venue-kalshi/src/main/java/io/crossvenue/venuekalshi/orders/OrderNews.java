@@ -66,8 +66,12 @@ final class OrderNews {
             return order.reason();
         } else if (child.removedHere > 0) {
             return VenueReport.Found.REQUESTED;
+        } else if (!order.endedAsItWasMade() || child.rested) {
+            return VenueReport.Found.UNEXPLAINED;
         }
-        return order.endedAsItWasMade() && !child.rested ? "" : VenueReport.Found.UNEXPLAINED;
+        // Kalshi does not say how exact a read's times are. Only the session that sent the child would have seen it
+        // rest.
+        return child.sentHere ? "" : VenueReport.Found.UNEXPLAINED_AT_ONCE;
     }
 
     /** Whether the answer to a cancel may yet prove that this session removed the order. The router must not hear of its end until then. */

@@ -83,7 +83,7 @@ final class GroupCalls {
         exchangeById.forEach((id, exchange) -> groups.addObject()
                 .put("id", id)
                 .put("contracts_limit_fp", KalshiJson.sizeText(limitById.getOrDefault(id, 0L)))
-                .put("is_auto_cancel_enabled", triggered.contains(id))
+                .put("is_auto_cancel_enabled", true)
                 .put("exchange_index", exchange));
         return json;
     }

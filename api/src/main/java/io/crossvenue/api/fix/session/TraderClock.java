@@ -73,7 +73,8 @@ public final class TraderClock {
     void heard(String sendingTime, long sentMicros, long nowMicros) {
         long aheadMicros = nowMicros - sentMicros;
         if (tickMicros == 0) {
-            // The Logon follows the opening of its connection. That may have been slow too, so a clock is not yet believed to be behind.
+            // The Logon follows the opening of its connection. That may have been slow too, so a clock is not yet
+            // believed to be behind.
             least.restart(Math.min(0, askedMicros - sentMicros), nowMicros);
             most.restart(aheadMicros, nowMicros);
         }
