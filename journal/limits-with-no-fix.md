@@ -16,8 +16,7 @@ Each argument gives two situations in which the routers see the same and should 
 | The added routers were frozen during that restore, and commit before they hear of it | They hear the same from a retired router that is off as from one whose answer is on its way, and must trade in the first case. After a freeze of over 30 s, they now trade nothing. | They ask five times a second, and [both sides stop](bugs/two-histories-meet-too-late.md) at the first answer. |
 | A request waited in a proxy, and its client sent no time | Its bytes, and when they reach the router, are those of a request that was just sent. Refusing every undated change would break all of 0.3.0's clients. | [`Crossvenue-Decided`](dating-changes.md), which the command line and the console send, and `enterBy`. FIX messages carry their time. |
 | A FIX engine's clock is set, and its request is held up or replayed | In one history the clock is 2 s ahead as the engine makes a mass cancel, which waits 2 s in the engine's queue or its link, and the clock is then set right. In the other the clock is always right, and the cancel is made 2 s later and sent at once. The bytes, their arrivals and the answer to every TestRequest are the same. Another sender's order from between must be spared in the first, and ended in the second. Only doubting every mass cancel, and every order after one, is safe in both. | One engine's own requests go by their numbers. A clock that stays set back is [read again](bugs/slow-link-passes-for-a-clock.md). An OrderID names one order for good. |
-| A newly dated and unmarked repeat of a forgotten order, when only a waived venue knows of the loss | In one history this submit traded and was forgotten. In the other a different one was, and this one is new. Disks and request are the same, and the only witness is the venue that does not list. | Nothing trades without the waiver. [Any other repeat is refused](bugs/t1-repeat-after-a-waiver.md). |
-| A venue's `sessions` is untrue, and it refuses a forgotten shard's logon | In one history the venue never granted that session. In the other it did, the shard traded, a restore forgot it, the grant was withdrawn, and the file was lowered or restored too. Disks, files and the venue's answers are the same. | It takes too low a number in the file, and one round of logons that are refused or ignored while shard 0's is taken. [With no `sessions`, the desk waits](bugs/refused-search-forgets-a-shard.md), and a mere limit on their number hides nothing. |
+| `maxShards` is untrue in every router's file | In one history the cluster never had a further shard. In the other it had, a restore forgot it, and the files were lowered or restored too. Disks and files are the same, and only a logon that the files rule out could tell. | [One current file is enough](the-file-bounds-the-shards.md), and Kalshi's lists show every shard. |
 | An order passes a limit that a bust has used up | Until the bust's report arrives, the shard sees the same with and without it. After a pick, that report goes to the contract's old shard, and its word must travel to the new one. Asking the old shard before each order would only move the race. | The old shard [turns the contract's kill switch on](bugs/position-on-two-shards.md), and looks ten times a second. |
 | A pull misses a venue that was added while its router was away | That router's disk and file are the same whether or not one was added. A pull is for times with no majority, so no peer need be there to say. It could not log on there anyway, unless its file has the venue, and then it pulls there too. | The report lists each venue that was pulled, and the runbook says to check. |
 | New orders trade after a pull whose router has died | If the shard had no child, or was cancelling each itself, the others see the same with and without the pull. | [Older orders wait](possible-pulls.md). Any other pulled child stops the shard, and so does the router's return. |

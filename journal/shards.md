@@ -43,7 +43,7 @@ The asked shard applies its whole rule, unnamed orders included. A repeat of an 
 
 A forked desk has one version whichever copy a shard follows, so no word counts at it. The first form of the fix missed that, and the pick's test found it.
 
-**A whole shard.** If only that shard traded since the backup, no other sees a loss.
+**A whole shard.** [The file now bounds this search](the-file-bounds-the-shards.md). If only that shard traded since the backup, no other sees a loss.
 
 | Option | Why not, or why |
 |---|---|

@@ -55,7 +55,7 @@ Any other gets 504, with a text that says what to add. The cost falls on plain H
 The rule now covers the kind: a shard asks for a date whenever it knows of a loss within `retentionDays` and some order may be unnamed. That includes the bound, so `overflowMicros` and its stored field are deleted.
 A shard that reopens with a venue waived also declares the loss if another shard has shown one. A start that shows no loss still shuts out nobody. The rule errs towards refusing: a waiver in the week after an unrelated loss also asks for dates.
 
-A repeat that claims a new date, such as a command that is run again with the same id, is still taken at its word at a waived venue. Past the bound it [no longer is](repeat-past-the-bound.md).
+A repeat that claims a new date, such as a command that is run again with the same id, was taken at its word [until 0.7.1](newly-dated-repeat-trades-twice.md).
 
 **Tests.** `LostHistoryTest`, `ForgottenOrdersTest`, and `VenueAwayAtStartTest.noOrderThatAWaivedVenueMayHoldIsDenied`. `afterAWaiverTheRepeatOfAForgottenOrderThatNoVenueNamesIsANewOrder` there shows the limit.
 

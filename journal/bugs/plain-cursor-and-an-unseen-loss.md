@@ -1,15 +1,14 @@
-# A plain cursor hears of no loss that no venue saw
-
-This was open in 0.6.0, as described below. [The wait after a long outage](../long-outages.md) now gives the gap, unless the backup is under 30 s old.
+# A plain cursor heard of no loss that no venue saw
 
 **Found by** a model-run reviewer of changed tests.
 
-**How it shows.** A trader's stream is away while an order is confirmed that gets no child. A restore loses that order. The stream resumes with no gap, so the program may go on waiting for the order.
-Nothing has traded, and the stream skips nothing that the cluster still has. A cursor that had heard of the order does get a gap.
+**How it showed.** A trader's stream was away while an order was confirmed that got no child. A restore lost that order. The stream resumed with no gap, so the program went on waiting for the order.
+[The wait after a long outage](../long-outages.md) gave the gap in 0.7.0, but not to a lone router's streams, or if the backup was under 30 s old. Such a restore also brought revoked keys back without a word.
 
-**Cause.** The routers' disks, the venues' lists and the cursor are the same as after a power cut at the moment of the backup, when nothing was missed.
+**Cause.** The routers' disks, the venues' lists and the cursor are the same as after a power cut at the moment of the backup. The stream took it for one. That was left for two releases, to spare each power cut a needless gap.
 
-**Why it is left.** FIX sessions are told of a gap after either. Doing so for every cursor takes one line in `OrderStream.doubtsStartsAfter`, but each power cut would then tell every drop copy, falsely, that it lacks orders, and raise `StreamGap` in every Python program.
-A right answer needs the reader to say what it has had confirmed, which is a new part of the API.
+**Fix.** Every start with no witness but a cluster's first is a gap for every cursor, and raises an alert about keys. See [Unknown means lost](../unknown-means-lost.md).
 
-**Test.** `StreamGapTest.soIsOneIfTheBackupIsOnlySecondsOld` is marked as expected to fail. The tests beside it hold the rest.
+**Cost.** That needless gap.
+
+**Tests.** In `StreamGapTest`: `soIsOneIfTheBackupIsOnlySecondsOld` and `aPowerCutLooksTheSameSoItIsToldOnceWithAnAlert`.

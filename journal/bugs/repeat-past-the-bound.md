@@ -1,5 +1,7 @@
 # Past 250,000 forgotten children, a repeat with a new date traded again
 
+The filter below was never released. [Unknown means lost](../unknown-means-lost.md) replaced it, and its tests. Lists are still read whole.
+
 **How it showed.** After a large loss, the repeat of one of the oldest forgotten orders entered if it had a new `Crossvenue-Decided` and no mark, or came over FIX with no PossResend.
 
 **Cause.** [Two bounds](forgotten-order-trades-again.md) lost its tag. A venue's list skipped ahead after 250,000 forgotten children, and the ledger dropped its oldest tags. Only the client's word was left.

@@ -39,4 +39,4 @@ def test_any_other_id_is_marked_as_a_possible_repeat(monkeypatch: pytest.MonkeyP
             await client._routers.close()
 
     asyncio.run(calls())
-    assert marks == [None, "true", "true", None]
+    assert marks == ["false", "true", "true", "false"]

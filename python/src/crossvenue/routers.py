@@ -31,7 +31,7 @@ class Request:
     body: Json | None = None
     decided: datetime | None = None
     urgent: bool = False
-    may_repeat: bool = False
+    may_repeat: bool | None = None
 
 
 @dataclass(frozen=True)
@@ -195,8 +195,8 @@ class Routers:
 
     async def attempt(self, url: str, request: Request, seconds: float = ANSWER_SECONDS) -> Answer:
         headers = {"Crossvenue-Decided": time_text(request.decided)} if request.decided else {}
-        if request.may_repeat:
-            headers["Crossvenue-May-Repeat"] = "true"
+        if request.may_repeat is not None:
+            headers["Crossvenue-May-Repeat"] = "true" if request.may_repeat else "false"
         data = None if request.body is None else json.dumps(request.body, default=_encode)
         session = self._urgent if request.urgent else self._usual
         timeout = aiohttp.ClientTimeout(total=seconds)

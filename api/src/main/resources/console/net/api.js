@@ -151,7 +151,7 @@ export async function deliver(method, path, body, { about, kind, unsent, seen, o
 async function repeatWhileUnknown({ method, path, body, headers: dated }, onRepeat) {
   const id = body?.clientOrderId ?? "";
   const isNew = unusedIds.delete(id);
-  const headers = { ...dated, ...(id && !isNew && { "Crossvenue-May-Repeat": "true" }) };
+  const headers = { ...dated, ...(id && { "Crossvenue-May-Repeat": String(!isNew) }) };
   const giveUpAt = Date.now() + REPEAT_FOR_MS;
   let [inDoubt, refusal, code] = [false, "", ""];
   const withRefusal = (/** @type {string} */ text) => (refusal ? `${text}. ${refusal}` : text);

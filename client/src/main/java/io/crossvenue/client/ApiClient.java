@@ -374,8 +374,8 @@ public final class ApiClient {
         if (request.decided() != null) {
             builder.header(TimingHeaders.DECIDED, request.decided().toString());
         }
-        if (request.mayRepeat()) {
-            builder.header(TimingHeaders.MAY_REPEAT, "true");
+        if (request.method().equals("POST") && request.path().endsWith("/orders")) {
+            builder.header(TimingHeaders.MAY_REPEAT, String.valueOf(request.mayRepeat()));
         }
         if (addressee != null) {
             builder.header(LocalRouter.ADDRESSEE_HEADER, addressee.toString());

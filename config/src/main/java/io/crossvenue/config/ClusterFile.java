@@ -27,6 +27,7 @@ record ClusterFile(
         @Nullable Integer id,
         List<RouterEntry> routers,
         Integer shards,
+        Integer maxShards,
         @Nullable Integer replicas,
         Map<String, VenueEntry> venues,
         List<ContractEntry> contracts,
@@ -60,15 +61,16 @@ record ClusterFile(
                 "routers: those with 'added: true' come after those that the cluster was made with");
         shards = Objects.requireNonNullElse(shards, 1);
         Refusal.require(shards >= 1 && shards <= SHARDS_MAX, "shards must be from 1 to " + SHARDS_MAX);
+        maxShards = Objects.requireNonNullElse(maxShards, shards);
         Refusal.require(
                 replicas != null || founders != 2,
                 "routers: two cannot outvote a failure; list three, or say 'replicas: 1'");
-        membership(0, routers, shards, replicas);
+        membership(0, routers, shards, replicas).withMaxShards(maxShards);
         Refusal.require(id == null || (id >= 0 && id < routers.size()), "id must be from 0 to " + (routers.size() - 1));
 
         Refusal.require(!Values.required("venues", venues).isEmpty(), "venues is empty");
         venues.forEach((name, venue) -> under("venues." + name, () -> venue.terms(name)));
-        int sessions = shards;
+        int sessions = maxShards;
         venues.forEach((name, venue) -> under("venues." + name, () -> venue.requireSessions(sessions, routers.size())));
         contracts = Objects.requireNonNullElse(contracts, List.of());
         traders = Objects.requireNonNullElse(traders, List.of());
@@ -97,7 +99,8 @@ record ClusterFile(
 
     /** @param made the replicas that the cluster was made with, if they are known */
     Membership membership(int self, @Nullable Integer made) {
-        return membership(self, routers, shards, replicas == null ? made : replicas);
+        return membership(self, routers, shards, replicas == null ? made : replicas)
+                .withMaxShards(maxShards);
     }
 
     /** Earlier releases gave such a cluster three replicas, and this one gives it five. */

@@ -69,16 +69,6 @@ public final class RouterConfig {
         return membership(Objects.requireNonNullElse(id, 0)).self();
     }
 
-    /** Throws a {@link Refusal} if a venue's account has too few sessions for so many shards. */
-    public void requireSessions(int shards) {
-        file.venues()
-                .forEach(
-                        (name, venue) -> Refusal.require(
-                                venue.sessions() == null || shards <= venue.sessions(),
-                                name + " allows " + venue.sessions() + " sessions, and each of " + shards
-                                        + " shards would need its own. Next: ask the venue for more, raise its 'sessions' in the cluster's file, and restart the routers one at a time"));
-    }
-
     public Membership membership(int id) {
         return file.membership(id, madeReplicas);
     }

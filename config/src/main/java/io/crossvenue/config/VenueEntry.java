@@ -76,7 +76,7 @@ public record VenueEntry(
                 sessions == null || shards <= sessions,
                 "sessions is " + sessions + ", but each of the " + shards
                         + " shards needs an order session of its own. Next: ask the venue for " + shards
-                        + ", or trade there from a cluster made with 'shards: " + sessions + "'");
+                        + ", or trade there from a cluster whose shards and maxShards are at most " + sessions);
         Refusal.require(
                 feedSessions == null || routers <= feedSessions,
                 "feedSessions is " + feedSessions + ", but each of the " + routers
@@ -142,6 +142,6 @@ public record VenueEntry(
         if (selfTrade != null) {
             loaded.guarantees().require(terms.selfTrade());
         }
-        return new RouterSettings.VenueEndpoint(terms, loaded, address, secured, sessions);
+        return new RouterSettings.VenueEndpoint(terms, loaded, address, secured);
     }
 }

@@ -91,9 +91,20 @@ class RouterConfigTest {
     }
 
     @Test
+    void aFileLeavesRoomForShardsOnlyIfItSaysSo() throws IOException {
+        assertThat(read(LOCAL).membership(0).maxShards()).isEqualTo(2);
+        assertThat(read(LOCAL + "maxShards: 10\n").membership(0).maxShards()).isEqualTo(10);
+        assertThatThrownBy(() -> read(LOCAL + "maxShards: 1\n")).hasMessageContaining("maxShards must be from 2 to 10");
+        assertThatThrownBy(() -> read(LOCAL + "maxShards: 11\n"))
+                .hasMessageContaining("maxShards must be from 2 to 10");
+    }
+
+    @Test
     void aClusterThatNeedsMoreSessionsThanAVenueGivesIsRefused() throws IOException {
         assertThatThrownBy(() -> read(LOCAL.replace("finality:", "sessions: 1\n    finality:")))
-                .hasMessageContainingAll("venues.alder", "each of the 2 shards", "'shards: 1'");
+                .hasMessageContainingAll("venues.alder", "each of the 2 shards", "are at most 1");
+        assertThatThrownBy(() -> read(LOCAL.replace("finality:", "sessions: 2\n    finality:") + "maxShards: 3\n"))
+                .hasMessageContainingAll("venues.alder", "each of the 3 shards");
         assertThatThrownBy(() -> read(LOCAL.replace("finality:", "feedSessions: 2\n    finality:")))
                 .hasMessageContainingAll("venues.alder", "each of the 3 routers");
 

@@ -46,7 +46,7 @@ class PullCommandTest {
 
         assertThat(pull.exit()).as("%s", pull).isZero();
         assertThat(pull.err()).contains("displaces any leader's logon");
-        assertThat(pull.out()).contains("No child is live", "the desk is stopped", "admin reopen");
+        assertThat(pull.out()).contains("No child is live at alder", "the desk is stopped", "admin reopen");
         api.call(401, operator, "pullChildren", "");
         String rescue = Files.readString(Path.of(CLUSTER.info().routers().get(0).dataDir(), "rescue.key"))
                 .strip();

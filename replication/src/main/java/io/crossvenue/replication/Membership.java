@@ -15,8 +15,9 @@ import java.util.stream.IntStream;
  * @param shards how many the cluster was made with. The {@link Placement} has those that were added.
  * @param replicas how many routers held each shard when the cluster was made
  * @param founders how many of the routers it was made with. The others were added later.
+ * @param maxShards the most shards that the cluster may have. Unlike the placement, it is not rolled back by a restore.
  */
-public record Membership(int self, List<Address> routers, int shards, int replicas, int founders) {
+public record Membership(int self, List<Address> routers, int shards, int replicas, int founders, int maxShards) {
     public static final int ROUTERS_MAX = 64;
 
     /** After a restore, only a logon as each possible shard shows whether it was forgotten. So this must stay small. */
@@ -29,12 +30,24 @@ public record Membership(int self, List<Address> routers, int shards, int replic
         require(self >= 0 && self < count, "there is no router " + self + ": the numbers run from 0 to " + (count - 1));
         require(new HashSet<>(routers).size() == count, "two routers have the same peer address in " + routers);
         require(shards >= 1, "a cluster needs at least one shard, not " + shards);
+        require(
+                maxShards >= shards && maxShards <= shards + ADDED_SHARDS_MAX,
+                "maxShards must be from " + shards + " to " + (shards + ADDED_SHARDS_MAX) + ", since shards is "
+                        + shards);
         require(replicas >= 1 && replicas % 2 == 1, "replicas must be odd (1, 3, 5, ...), not " + replicas);
         require(replicas <= founders, replicas + " replicas need as many routers, but there are " + founders);
     }
 
     public Membership(int self, List<Address> routers, int shards, int replicas) {
         this(self, routers, shards, replicas, routers.size());
+    }
+
+    public Membership(int self, List<Address> routers, int shards, int replicas, int founders) {
+        this(self, routers, shards, replicas, founders, shards);
+    }
+
+    public Membership withMaxShards(int most) {
+        return new Membership(self, routers, shards, replicas, founders, most);
     }
 
     /** The placement until an operator changes it. */

@@ -38,18 +38,12 @@ public record RouterSettings(
      * A venue, and how to reach it.
      *
      * @param terms what the desk starts with, if it does not know this venue yet
-     * @param sessions how many order sessions the account has, if the cluster's file says. No shard is added beyond them.
      */
     public record VenueEndpoint(
             VenueTerms terms,
             VenueAdapter adapter,
             VenueAddress address,
-            @Nullable Tls tls,
-            @Nullable Integer sessions) {
-        public VenueEndpoint(VenueTerms terms, VenueAdapter adapter, VenueAddress address, @Nullable Tls tls) {
-            this(terms, adapter, address, tls, null);
-        }
-
+            @Nullable Tls tls) {
         public Guarantees guarantees() {
             return adapter.guarantees();
         }

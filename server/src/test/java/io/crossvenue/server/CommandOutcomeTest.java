@@ -60,7 +60,7 @@ class CommandOutcomeTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"buy C0 1 0.5,", "buy C0 1 0.5 --id mine, true", "sell C0 1 0.5 --id mine, true"})
+    @CsvSource({"buy C0 1 0.5, false", "buy C0 1 0.5 --id mine, true", "sell C0 1 0.5 --id mine, true"})
     void onlyAnIdThatTheCommandMadeIsCalledNew(String command, String mayRepeat) throws IOException {
         routers.add(saying(504)).add(saying(201, ORDER)).run(command);
 

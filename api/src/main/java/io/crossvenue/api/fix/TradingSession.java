@@ -132,8 +132,8 @@ final class TradingSession implements Front.StreamListener {
     }
 
     @Override
-    public Front.ReadersPast past() {
-        return sessionContext.checkpoints().pastUnknown() ? Front.ReadersPast.UNKNOWN : Front.ReadersPast.BEYOND_CURSOR;
+    public boolean pastUnknown() {
+        return sessionContext.checkpoints().pastUnknown();
     }
 
     @Override

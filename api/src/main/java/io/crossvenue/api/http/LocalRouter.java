@@ -24,8 +24,8 @@ public interface LocalRouter {
 
     int id();
 
-    /** Throws a {@link io.crossvenue.core.Refusal} if, by this router's file, a venue has too few sessions for so many shards. */
-    default void requireSessions(int shards) {}
+    /** See {@link io.crossvenue.replication.peer.ShardBound#requireRoomFor}. */
+    default void requireRoomFor(int shards) {}
 
     /** The base URL of every router, this one included, by id. */
     Map<Integer, String> urls();
@@ -35,6 +35,11 @@ public interface LocalRouter {
     TlsProvider tlsProvider();
 
     CompletableFuture<List<Front.ReplicaView>> replicas();
+
+    /** Of the shards that are being added. The router is ready without them. */
+    default CompletableFuture<List<Front.ReplicaView>> foundingReplicas() {
+        return CompletableFuture.completedFuture(List.of());
+    }
 
     /** Of the key that this process keeps in its data folder as {@link #RESCUE_KEY_FILE}. */
     String rescueKeyHash();

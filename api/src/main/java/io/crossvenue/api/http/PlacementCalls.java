@@ -105,8 +105,13 @@ final class PlacementCalls {
             int total = shards.count("total");
             boolean reserved = shards.has("reserved") && shards.flag("reserved");
             Refusal.require(total >= 1, "total must be at least 1");
-            local.requireSessions(total);
-            return placement -> PlacementPlanner.addShards(placement, total, reserved, local::hears);
+            return placement -> {
+                Placement grown = PlacementPlanner.addShards(placement, total, reserved, local::hears);
+                if (total > placement.shards().size()) {
+                    local.requireRoomFor(total);
+                }
+                return grown;
+            };
         } else if (body.has("zones")) {
             List<String> zones = body.objects("zones", List.of("zone")).stream()
                     .map(PlacementCalls::zone)

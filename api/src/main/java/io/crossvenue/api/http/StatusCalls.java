@@ -17,6 +17,7 @@ import io.vertx.core.buffer.Buffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What load balancers and monitors may ask without a key. None of it tells of an order or a trader. */
@@ -42,30 +43,42 @@ final class StatusCalls {
     }
 
     CompletableFuture<HttpAnswer> status(HttpCall call) {
+        CompletableFuture<List<Front.ReplicaView>> founding = local.foundingReplicas();
+        CompletableFuture<List<Front.ReplicaView>> replicas = replicas();
+        CompletableFuture<Boolean> allServe = allServe(allThreads);
+        return CompletableFuture.allOf(founding, replicas, allServe)
+                .thenApplyAsync(all -> status(replicas.join(), founding.join(), allServe.join()), apiThread.loop());
+    }
+
+    /** A shard that is being added is shown only if it needs a vouch, as a forgotten one may. A closed desk waits for that. */
+    private HttpAnswer status(List<Front.ReplicaView> replicas, List<Front.ReplicaView> founding, boolean allServe) {
+        Front front = apiThread.front();
         TlsProvider tls = local.tlsProvider();
-        return replicas()
-                .thenCombineAsync(
-                        allServe(allThreads),
-                        (replicas, allServe) -> HttpAnswer.ok(
-                                replicas,
-                                (out, shards) -> out.number("id", local.id())
-                                        .flag("ready", whyNotReady(shards).isEmpty())
-                                        .text("waitingFor", whyNotReady(shards))
-                                        .flag("awaitsReopen", apiThread.front().awaitsReopen())
-                                        .flag(
-                                                "serving",
-                                                allServe && apiThread.front().ready())
-                                        .flag("leaderInReach", apiThread.front().anyLeaderInReach())
-                                        .textIfAny("deskFork", deskFork(apiThread.front()))
-                                        .time("time", apiThread.front().clockMicros())
-                                        .text("tls", tls == null ? "off" : Words.of(tls))
-                                        .list("shards", shards, HealthJson::replica)
-                                        .list(
-                                                "routers",
-                                                local.urls().entrySet(),
-                                                (one, router) -> one.number("id", router.getKey())
-                                                        .text("http", router.getValue()))),
-                        apiThread.loop());
+        List<Front.ReplicaView> shown = Stream.concat(
+                        replicas.stream(),
+                        founding.stream()
+                                .filter(each ->
+                                        NextStep.endsWithVouching(each.status().waitingFor()))
+                                .map(this::withRescueKey))
+                .toList();
+        String whyNot = whyNotReady(front.reopening() ? shown : replicas);
+        return HttpAnswer.ok(
+                shown,
+                (out, shards) -> out.number("id", local.id())
+                        .flag("ready", whyNot.isEmpty())
+                        .text("waitingFor", whyNot)
+                        .flag("awaitsReopen", front.awaitsReopen())
+                        .flag("serving", allServe && front.ready())
+                        .flag("leaderInReach", front.anyLeaderInReach())
+                        .textIfAny("deskFork", deskFork(front))
+                        .time("time", front.clockMicros())
+                        .text("tls", tls == null ? "off" : Words.of(tls))
+                        .list("shards", shards, HealthJson::replica)
+                        .list(
+                                "routers",
+                                local.urls().entrySet(),
+                                (one, router) ->
+                                        one.number("id", router.getKey()).text("http", router.getValue())));
     }
 
     /** What an operator must do, or nothing. */

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** The headers by which a client says when its user decided on a change, and what they were looking at. */
 public final class TimingHeaders {
     public static final String DECIDED = "Crossvenue-Decided";
-    /** Says that a submit's id may have been used before, so that its date does not show the order to be new. */
+    /** Only {@code false} says that a submit's id was first used at its date. With no such word, any submit may be a repeat. */
     public static final String MAY_REPEAT = "Crossvenue-May-Repeat";
 
     public static final String SEEN = "Crossvenue-Seen";
@@ -29,8 +29,8 @@ public final class TimingHeaders {
         String seen = single(headers, SEEN);
         Timing timing = decided == null ? arrived : arrived.decidedAt(Words.micros(DECIDED, decided));
         String mayRepeat = single(headers, MAY_REPEAT);
-        if (mayRepeat != null && !mayRepeat.equals("false")) {
-            Refusal.require(mayRepeat.equals("true"), MAY_REPEAT + " must be true or false");
+        if (!"false".equals(mayRepeat)) {
+            Refusal.require(mayRepeat == null || mayRepeat.equals("true"), MAY_REPEAT + " must be true or false");
             timing = timing.perhapsRepeated();
         }
         if (seen == null) {

@@ -413,7 +413,7 @@ final class LedgerFront extends UnreliableFront {
                 ? StreamPosition.openingSince(ledger.version())
                 : from.positions().get(0);
         listener.opened(at(after));
-        if (restored && listener.past() == ReadersPast.UNKNOWN) {
+        if (restored && listener.pastUnknown()) {
             stream.pass(() -> listener.gap(0));
         }
         ledger.orders()

@@ -238,7 +238,7 @@ final class TestServer implements LocalRouter, AutoCloseable {
 
     @Override
     public CompletableFuture<PullReport> pullReport() {
-        return CompletableFuture.completedFuture(new PullReport(List.of(), PullReport.Stop.NOT_YET));
+        return CompletableFuture.completedFuture(new PullReport(List.of(), true, PullReport.Stop.NOT_YET));
     }
 
     @Override

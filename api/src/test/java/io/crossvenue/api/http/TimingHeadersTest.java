@@ -38,6 +38,13 @@ class TimingHeadersTest {
     }
 
     @Test
+    void aDateAloneDoesNotMakeASubmitNew() throws InterruptedException {
+        submit(TimingHeaders.DECIDED, Instant.now().toString());
+
+        assertThat(server.front.timings.take().mayRepeat()).isTrue();
+    }
+
+    @Test
     void aClientWhoseClockIsFastGainsNothing() throws InterruptedException {
         submit(TimingHeaders.DECIDED, Instant.now().plusSeconds(3_600).toString());
 

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.crossvenue.client.ApiClient;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.TreeSet;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -16,7 +17,6 @@ import picocli.CommandLine.Parameters;
 final class PullCommand extends OperatorCommand {
     private static final long POLL_MILLIS = 200;
     private static final Duration STOP_WITHIN = Duration.ofSeconds(45);
-    private static final String CLEAR = "No child is live at any venue.";
     private static final String UNCLEAR =
             "Children may still be live where a failure is shown. Pull again, or call that venue.";
 
@@ -35,11 +35,11 @@ final class PullCommand extends OperatorCommand {
         boolean clear = report.path("sessions")
                 .valueStream()
                 .allMatch(session -> session.path("failure").asText().isEmpty());
+        String children = clear ? covered(report) : UNCLEAR;
         if (isUnstopped(report)) {
             // The wait is long, and the operator must hear of the children at once.
             err().println(
-                            (clear ? CLEAR : UNCLEAR)
-                                    + " The desk is not stopped yet: waiting for a leader to save the kill switch,"
+                            children + " The desk is not stopped yet: waiting for a leader to save the kill switch,"
                                     + " or for 30 s without one. If this is interrupted, run 'crossvenue admin kill desk' once a majority is back.");
         }
         long deadline = System.nanoTime() + STOP_WITHIN.toNanos();
@@ -51,11 +51,23 @@ final class PullCommand extends OperatorCommand {
                 report,
                 (out, pulled) -> out.table(pulled.path("sessions"), "shard venue found stillLive=live failure")
                         .gap()
-                        .line(pulled, clear ? CLEAR : UNCLEAR)
+                        .line(pulled, children)
                         .line(pulled, stopInWords(pulled)));
         if (!clear || isUnstopped(report)) {
             failAfterwards();
         }
+    }
+
+    /** A router that has been away cannot know that the desk has no other venue. */
+    private static String covered(JsonNode report) {
+        JsonNode sessions = report.path("sessions");
+        int lastShard = sessions.findValues("shard").stream()
+                .mapToInt(JsonNode::asInt)
+                .max()
+                .orElse(0);
+        return "No child is live at " + String.join(" or ", new TreeSet<>(sessions.findValuesAsText("venue")))
+                + (lastShard == 0 ? ", on shard 0" : ", on shards 0 to " + lastShard)
+                + ". If a venue was added while this router was away, pull from a router that has it.";
     }
 
     private static boolean isUnstopped(JsonNode report) {

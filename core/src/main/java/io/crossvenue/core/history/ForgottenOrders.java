@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.RandomAccess;
 import java.util.SortedMap;
-import java.util.stream.IntStream;
 
 /**
  * The orders that the log has lost and a venue has named, by the tags of their keys. It is immutable, and is stored as a
@@ -15,7 +14,8 @@ import java.util.stream.IntStream;
 public final class ForgottenOrders extends AbstractList<Long> implements RandomAccess {
     public static final int ORDERS_MAX = 250_000;
 
-    static final int KEPT_WHEN_FULL = keptWhenFull(ORDERS_MAX);
+    /** Making room sorts them all, so it is not done for each page of a list. */
+    static final int KEPT_WHEN_FULL = ORDERS_MAX * 9 / 10;
 
     static final ForgottenOrders NONE = new ForgottenOrders(new long[0]);
 
@@ -58,25 +58,12 @@ public final class ForgottenOrders extends AbstractList<Long> implements RandomA
         return new ForgottenOrders(merged);
     }
 
-    /** Making room sorts them all, so it is not done for each page of a list. */
-    private static int keptWhenFull(int ordersMax) {
-        return ordersMax * 9 / 10;
-    }
-
-    /** The tags that are here, and not among those. */
-    long[] tagsNotIn(ForgottenOrders kept) {
-        return IntStream.range(0, orders())
-                .mapToLong(order -> pairs[2 * order])
-                .filter(tag -> kept.numberOf(tag) == 0)
-                .toArray();
-    }
-
     /** The newest are the likeliest to be asked for. */
-    ForgottenOrders withoutTheOldest(int ordersMax) {
+    ForgottenOrders withoutTheOldest() {
         long[] numbers = new long[orders()];
         Arrays.setAll(numbers, order -> pairs[2 * order + 1]);
         Arrays.sort(numbers);
-        long newestDropped = numbers[orders() - keptWhenFull(ordersMax) - 1];
+        long newestDropped = numbers[orders() - KEPT_WHEN_FULL - 1];
         long[] kept = new long[pairs.length];
         int to = 0;
         for (int at = 0; at < pairs.length; at += 2) {

@@ -47,9 +47,6 @@ public interface History {
     @Nullable
     String forgottenOrder(OrderKey key);
 
-    /** Whether this may be the key of a lost order whose id there was no room to keep. It holds for all of those. */
-    boolean mayBeDropped(OrderKey key);
-
     /** Whether a venue has named the order with this id as lost. */
     boolean forgot(String orderId);
 

@@ -47,7 +47,6 @@ public final class HistoryIntegrity implements History {
     private @Nullable Note loss;
     private boolean mayBePull;
     private ForgottenOrders forgotten;
-    private DroppedTags dropped;
     private ForgottenOrders lostFills;
     private long unnamedMicros;
     private long lastPickMicros;
@@ -85,7 +84,6 @@ public final class HistoryIntegrity implements History {
         mayBePull = state.mayBePull();
         lastLossMicros = state.lastLossMicros();
         forgotten = ForgottenOrders.of(state.forgotten());
-        dropped = DroppedTags.of(state.droppedTags());
         lostFills = ForgottenOrders.of(state.lostFills());
         unnamedMicros = state.unnamedMicros();
         outages = state.outages();
@@ -114,8 +112,7 @@ public final class HistoryIntegrity implements History {
                 lostFills,
                 doubtedCancel,
                 outages,
-                lastPickMicros,
-                dropped);
+                lastPickMicros);
     }
 
     @Override
@@ -152,11 +149,6 @@ public final class HistoryIntegrity implements History {
     public @Nullable String forgottenOrder(OrderKey key) {
         long number = anyForgotten() ? forgotten.numberOf(OrderIds.tagOf(key)) : 0;
         return number == 0 ? null : ledger.ids().of(number, key);
-    }
-
-    @Override
-    public boolean mayBeDropped(OrderKey key) {
-        return !dropped.isEmpty() && dropped.mayHave(OrderIds.tagOf(key));
     }
 
     @Override
@@ -487,7 +479,7 @@ public final class HistoryIntegrity implements History {
         ledger.rulesChanged();
     }
 
-    public boolean nameForgotten(List<String> orderIds, int namedMax, long atMicros) {
+    public boolean nameForgotten(List<String> orderIds, long atMicros) {
         OrderIds ids = ledger.ids();
         SortedMap<Long, Long> news = new TreeMap<>();
         boolean untagged = false;
@@ -502,12 +494,9 @@ public final class HistoryIntegrity implements History {
         if (!news.isEmpty()) {
             forgotten = forgotten.plus(news);
         }
-        int ordersMax = namedMax == 0 ? ForgottenOrders.ORDERS_MAX : namedMax;
-        boolean full = forgotten.orders() > ordersMax;
+        boolean full = forgotten.orders() > ForgottenOrders.ORDERS_MAX;
         if (full) {
-            ForgottenOrders kept = forgotten.withoutTheOldest(ordersMax);
-            dropped = namedMax == 0 ? dropped : dropped.plus(forgotten.tagsNotIn(kept));
-            forgotten = kept;
+            forgotten = forgotten.withoutTheOldest();
         }
         return ((untagged || full) && unnamed(atMicros)) || !news.isEmpty();
     }
@@ -523,7 +512,7 @@ public final class HistoryIntegrity implements History {
             return false;
         }
         ForgottenOrders all = lostFills.plus(news);
-        lostFills = all.orders() > ForgottenOrders.ORDERS_MAX ? all.withoutTheOldest(ForgottenOrders.ORDERS_MAX) : all;
+        lostFills = all.orders() > ForgottenOrders.ORDERS_MAX ? all.withoutTheOldest() : all;
         return true;
     }
 
@@ -552,7 +541,6 @@ public final class HistoryIntegrity implements History {
             return false;
         }
         forgotten = ForgottenOrders.NONE;
-        dropped = DroppedTags.NONE;
         lostFills = ForgottenOrders.NONE;
         earlierLossesAreUnnamed();
         return true;

@@ -28,7 +28,6 @@ import org.jspecify.annotations.Nullable;
  * @param lostFills as {@code forgotten}, with each {@link LostFills#mark} for a tag
  * @param doubtedCancel the latest one, until a leader has judged it
  * @param lastPickMicros when a pick last dropped this shard's copy of the desk, or 0
- * @param droppedTags see {@link DroppedTags}
  */
 public record HistoryState(
         long beganMicros,
@@ -49,8 +48,7 @@ public record HistoryState(
         List<Long> lostFills,
         @Nullable DoubtedCancel doubtedCancel,
         OutageState outages,
-        long lastPickMicros,
-        List<Long> droppedTags) {
+        long lastPickMicros) {
     public static final HistoryState NONE = new HistoryState(
             0,
             0,
@@ -70,13 +68,11 @@ public record HistoryState(
             List.of(),
             null,
             OutageState.NONE,
-            0,
-            List.of());
+            0);
 
     public HistoryState {
         lostFills = Objects.requireNonNullElse(lostFills, List.of());
         forgotten = Objects.requireNonNullElse(forgotten, List.of());
-        droppedTags = Objects.requireNonNullElse(droppedTags, List.of());
         possiblePulls = null;
         routers = null;
         outages = Objects.requireNonNullElse(outages, OutageState.NONE);

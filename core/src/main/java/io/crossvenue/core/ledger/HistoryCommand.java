@@ -159,15 +159,11 @@ public sealed interface HistoryCommand extends Command {
 
     record NoRouterPulled(Object routers) implements PullSign {}
 
-    /**
-     * A venue has children of these orders that the log lacks, so their submits must not be taken again.
-     *
-     * @param namedMax past so many, the oldest are kept only in a filter; 0 in older logs, which kept nothing of those
-     */
-    record NameForgotten(List<String> orderIds, int namedMax) implements HistoryCommand {
+    /** A venue has children of these orders that the log lacks, so their submits must not be taken again. */
+    record NameForgotten(List<String> orderIds) implements HistoryCommand {
         @Override
         public boolean applyTo(Ledger ledger, long atMicros) {
-            return ledger.integrity().nameForgotten(orderIds, namedMax, atMicros);
+            return ledger.integrity().nameForgotten(orderIds, atMicros);
         }
     }
 
@@ -179,7 +175,7 @@ public sealed interface HistoryCommand extends Command {
         }
     }
 
-    /** A venue cannot list its children, or those of a shard that may be forgotten, so a lost order may go unnamed. */
+    /** A venue cannot list its children, so a lost order may go unnamed. */
     record Unlisted() implements HistoryCommand {
         @Override
         public boolean applyTo(Ledger ledger, long atMicros) {

@@ -1,6 +1,5 @@
 package io.crossvenue.core.history;
 
-import static io.crossvenue.core.history.ForgottenOrders.ORDERS_MAX;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
@@ -73,13 +72,13 @@ class ForgottenOrdersTest {
                         new OrderKey("TC", "", "1")))
                 .allMatch(other -> ledger.history().forgottenOrder(other) == null);
         assertThat(ledger.history().unnamedThroughMicros()).isZero();
-        assertThat(ledger.apply(new HistoryCommand.NameForgotten(List.of(IDS.of(1, key(1))), ORDERS_MAX), 2_000))
+        assertThat(ledger.apply(new HistoryCommand.NameForgotten(List.of(IDS.of(1, key(1)))), 2_000))
                 .isFalse();
     }
 
     @Test
     void pastTheBoundTheNewestAreKeptAndTheRestCountAsUnnamed() {
-        int last = ORDERS_MAX + 1;
+        int last = ForgottenOrders.ORDERS_MAX + 1;
         lose(2, last);
         assertThat(ledger.history().unnamedThroughMicros()).isZero();
 
@@ -93,25 +92,10 @@ class ForgottenOrdersTest {
     }
 
     @Test
-    void everyOrderPastTheBoundStaysInDoubtAndFewOthersAre() {
-        int lost = 3 * ORDERS_MAX;
-        lose(1, lost);
-        History history = ledger.history();
-
-        assertThat(LongStream.rangeClosed(1, lost).mapToObj(ForgottenOrdersTest::key))
-                .allMatch(key -> history.forgottenOrder(key) != null || history.mayBeDropped(key));
-        assertThat(LongStream.rangeClosed(lost + 1, lost + 200_000).filter(n -> history.mayBeDropped(key(n))))
-                .hasSizeLessThan(10);
-
-        ledger.apply(new HistoryCommand.DropForgotten(), 2_000);
-        assertThat(history.mayBeDropped(key(1))).isFalse();
-    }
-
-    @Test
     void anOrderOfAnEarlierReleaseCountsAsUnnamed() {
         lose(1, 1);
 
-        ledger.apply(new HistoryCommand.NameForgotten(List.of(IDS.of(2)), ORDERS_MAX), 2_000);
+        ledger.apply(new HistoryCommand.NameForgotten(List.of(IDS.of(2))), 2_000);
 
         assertThat(ledger.history().unnamedThroughMicros()).isEqualTo(LOSS_MICROS);
     }
@@ -153,7 +137,7 @@ class ForgottenOrdersTest {
             List<String> ids = LongStream.rangeClosed(from, Math.min(last, from + 19_999))
                     .mapToObj(n -> IDS.of(n, key(n)))
                     .toList();
-            ledger.apply(new HistoryCommand.NameForgotten(ids, ORDERS_MAX), LOSS_MICROS);
+            ledger.apply(new HistoryCommand.NameForgotten(ids), LOSS_MICROS);
         }
     }
 

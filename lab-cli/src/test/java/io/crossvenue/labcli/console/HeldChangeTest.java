@@ -173,7 +173,7 @@ class HeldChangeTest extends ConsoleFixture {
         const real = window.fetch;
         window.fetch = async (url, options) => {
           if (!options?.body?.includes("clientOrderId")) return real(url, options);
-          marks.push(options.headers["Crossvenue-May-Repeat"] ?? "new");
+          marks.push(options.headers["Crossvenue-May-Repeat"]);
           return Response.json({});
         };
         return import("/net/api.js").then(async api => {
@@ -181,7 +181,7 @@ class HeldChangeTest extends ConsoleFixture {
           for (const clientOrderId of [made, made, "typed"]) await api.deliver("POST", "/v1/orders", {clientOrderId});
           return marks.join();
         });
-        """)).isEqualTo("new,true,true");
+        """)).isEqualTo("false,true,true");
     }
 
     /** The router cannot date this one, so the page must. */

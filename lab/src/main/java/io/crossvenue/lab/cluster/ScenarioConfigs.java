@@ -10,6 +10,7 @@ import io.crossvenue.lab.load.TraderKeys;
 import io.crossvenue.lab.scenario.PublishedTerms;
 import io.crossvenue.lab.scenario.Scenario;
 import io.crossvenue.lab.scenario.ScenarioFile;
+import io.crossvenue.replication.Membership;
 import io.crossvenue.venue.config.VenueConfig;
 import io.crossvenue.venue.config.VenueSettings;
 import io.crossvenue.venue.kalshi.DeskKey;
@@ -21,6 +22,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -139,6 +141,7 @@ record ScenarioConfigs(
         Map<String, Object> keys = new LinkedHashMap<>();
         keys.put("routers", routers);
         keys.put("shards", scenario.cluster().shards());
+        keys.put("maxShards", maxShards(scenario.cluster(), venues));
         keys.put("replicas", scenario.cluster().replicasOfEachShard());
         keys.put("tls", scenario.cluster().tls());
         keys.put("faultHooks", true);
@@ -161,6 +164,15 @@ record ScenarioConfigs(
             keys.put("limits", scenario.limits());
         }
         return keys;
+    }
+
+    /** Leaves all the room for added shards that the venues have sessions for. */
+    private static int maxShards(Scenario.Cluster cluster, List<VenueConfig> venues) {
+        return venues.stream()
+                .map(venue -> venue.venue().sessions())
+                .filter(Objects::nonNull)
+                .map(sessions -> Math.max(sessions, cluster.firstShards()))
+                .reduce(cluster.shards() + Membership.ADDED_SHARDS_MAX, Math::min);
     }
 
     /** The routers took these from the first scenario and will not read them again. */

@@ -69,7 +69,8 @@ final class SimCluster implements Timetable.Stage {
         List<Address> peers = IntStream.range(0, shape.routers())
                 .mapToObj(id -> new Address("router" + id, 1))
                 .toList();
-        membership = new Membership(0, peers, shape.shards(), shape.replicasOfEachShard(), shape.founders());
+        membership = new Membership(0, peers, shape.shards(), shape.replicasOfEachShard(), shape.founders())
+                .withMaxShards(shape.firstShards() + NewShard.of(scenario).size());
         Placement founders = PlacementPlanner.first(membership, zones()).orElseGet(membership::firstPlacement);
         firstPlacement = shape.ownShards().isEmpty()
                 ? founders
@@ -290,7 +291,8 @@ final class SimCluster implements Timetable.Stage {
                     1));
         }
         peers.set(id, new Address(machine, 1));
-        return new Membership(id, peers, membership.shards(), membership.replicas(), membership.founders());
+        return new Membership(
+                id, peers, membership.shards(), membership.replicas(), membership.founders(), membership.maxShards());
     }
 
     private SimRouter create(String identity, Membership member) {

@@ -3,10 +3,12 @@ package io.crossvenue.lab.history;
 import static io.crossvenue.lab.history.Routers.ANN;
 import static io.crossvenue.lab.history.Routers.RESTING;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.crossvenue.core.Refusal;
+import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.cancel.Lease;
 import io.crossvenue.core.cancel.OrderSelection;
 import io.crossvenue.core.desk.Adjustment;
@@ -24,6 +26,7 @@ import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.Stop;
 import io.crossvenue.platform.LinkQuality;
+import io.crossvenue.replication.Membership;
 import io.crossvenue.replication.Placement;
 import io.crossvenue.replication.placement.PlacementPlanner;
 import io.crossvenue.router.ArchiveOptions;
@@ -44,6 +47,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -325,6 +329,7 @@ class AddedShardTest {
         IntStream.range(0, 3).forEach(each -> routers.addShard(false));
         tradeOnAnAddedShard();
         routers.nodes.forEach(node -> node.machine.powerOff());
+        routers.nodes.forEach(node -> node.file.maxShards = 5);
         allowSessions(2);
 
         restoreInitsFolders();
@@ -355,20 +360,19 @@ class AddedShardTest {
         assertNoRepeatOnShard0();
     }
 
-    /** The file may have been lowered to match, as if no shard had ever been added. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aVenueWithNoSessionToSpareIsSearchedOnShard0sOwn(boolean fileSaysSo) {
+    @Test
+    void aVenueWithNoSessionToSpareKeepsTheDeskClosedUntilItHasOne() {
         start(1, 3);
         IntStream.range(0, 3).forEach(each -> routers.addShard(false));
         tradeOnAnAddedShard();
         routers.nodes.forEach(node -> node.machine.powerOff());
-        routers.nodes.forEach(node -> node.file.sessions = fileSaysSo ? 1 : null);
         allowSessions(1);
 
         restoreInitsFolders();
+        routers.runFor(20_000);
 
-        routers.await(() -> routers.count(RouterEvent.FORGOTTEN_SHARD_FOUND) > 0);
+        assertThat(routers.refusal(routers.send(front -> front.submit(Routers.key("early"), Routers.buy(7)))))
+                .isEqualTo(Refusal.Kind.UNAVAILABLE);
         allowSessions(5);
         awaitOpen();
         assertNoRepeatOnShard0();
@@ -387,7 +391,6 @@ class AddedShardTest {
         assertThat(routers.trade("undated", 7).status()).isEqualTo(Status.FILLED);
     }
 
-    /** The search then keeps shard 0 off the venue for longer than a leader may be without a session. */
     @ParameterizedTest
     @CsvSource({"100, 1", "250, 1", "150, 3"})
     void soDoesOneWhoseVenueIsFarAway(int oneWayMillis, int shards) {
@@ -405,7 +408,7 @@ class AddedShardTest {
 
     @ParameterizedTest
     @ValueSource(ints = {2, 3})
-    void aSlowSearchThatWaitsForRoomEnds(int sessions) {
+    void soDoesOneWithFewerSessionsThanShards(int sessions) {
         start(4, 3);
         routers.nodes.forEach(node -> node.machine.powerOff());
         changeVenue(Map.of("sessions", sessions, "latencyMs", 60));
@@ -423,10 +426,10 @@ class AddedShardTest {
         assertThat(routers.refusal(routers.send(front -> front.submit(Routers.key("early"), Routers.buy(7)))))
                 .isEqualTo(Refusal.Kind.UNAVAILABLE);
         assertThat(routers.ask(front -> front.health(0)).alerts())
-                .anyMatch(alert -> alert.text().contains("'sessions: 1'"));
+                .anyMatch(alert -> alert.text().contains("'maxShards: 1'"));
 
         adapter.grantedShards = 2;
-        routers.nodes.forEach(node -> node.file.sessions = 2);
+        routers.nodes.forEach(node -> node.file.maxShards = 2);
         routers.await(() -> routers.count(RouterEvent.FORGOTTEN_SHARD_FOUND) > 0);
         routers.nodes.forEach(node -> node.host.kill());
         routers.nodes.forEach(Routers.Node::start);
@@ -449,14 +452,191 @@ class AddedShardTest {
     }
 
     @Test
-    void aVenueThatGrantsOnlyTheSessionsInTheFileHoldsUpNoStart() {
+    void aVenueThatGrantsOnlyTheShardsInTheFileHoldsUpNoStart() {
         startWithFaultyAdapter().grantedShards = 1;
-        routers.nodes.forEach(node -> node.file.sessions = 1);
 
         restoreInitsFolders();
 
         awaitOpen();
         assertThat(routers.trade("undated", 7).status()).isEqualTo(Status.FILLED);
+    }
+
+    @Test
+    void aWaivedVenueIsSearchedOnceItTakesTheLogon() {
+        FaultyAdapter adapter = startWithFaultyAdapter();
+        restOnAnAddedShard();
+        adapter.grantedShards = 1;
+        restoreInitsFolders();
+        routers.runFor(10_000);
+        routers.ask(front -> front.waive("ops", "alder", Timing.NONE));
+        routers.runFor(60_000);
+        assertThat(routers.liveAtVenue()).isOne();
+
+        adapter.grantedShards = Integer.MAX_VALUE;
+        routers.runFor(40_000);
+
+        assertThat(routers.liveAtVenue()).isZero();
+        assertThat(routers.shards().desk().kills()).contains(Kill.DESK);
+    }
+
+    @Test
+    void aForgottenShardsOrderIsNotCalledUnknownWhileItsVenueIsWaived() {
+        FaultyAdapter adapter = startWithFaultyAdapter();
+        OrderRef lost = new OrderRef.ById(restOnAnAddedShard().id());
+        adapter.grantedShards = 1;
+        restoreInitsFolders();
+        routers.runFor(10_000);
+
+        routers.ask(front -> front.waive("ops", "alder", Timing.NONE));
+        awaitOpen();
+
+        assertThat(routers.refused(routers.send(front -> front.order(ANN, lost))))
+                .hasMessageContaining("may have lost it");
+        assertThat(routers.refused(routers.send(front -> front.cancel(ANN, lost))))
+                .hasMessageContaining("may have lost it");
+    }
+
+    @Test
+    void aForgottenShardsChildIsCancelledThoughThatShardCannotBeginAgain() {
+        start(1, 3);
+        List<Storage.Image> backups = backUp();
+        restOnAnAddedShard();
+        routers.nodes.forEach(node -> node.machine.powerOff());
+        routers.nodes.forEach(node -> node.machine.disk().restore(backups.get(node.id)));
+
+        List<Routers.Node> left = routers.nodes.subList(0, 2);
+        left.forEach(Routers.Node::start);
+        routers.runFor(3_000);
+        left.forEach(node -> routers.result(node.router.vouchWithout(2)));
+
+        routers.await(() -> routers.liveAtVenue() == 0);
+        assertThat(left.get(0).router.placement().shard(1).isFounding()).isTrue();
+    }
+
+    @Test
+    void aShardThatNoBackupHasBeginsAgainOnAVouch() {
+        start(1, 4);
+        List<Storage.Image> backups = backUp();
+        restOnAnAddedShard();
+        List<Routers.Node> holders = routers.nodes.get(0).router.placement().replicasOf(1).stream()
+                .map(routers.nodes::get)
+                .toList();
+        routers.nodes.forEach(node -> node.machine.powerOff());
+        holders.forEach(node -> node.machine.disk().restore(backups.get(node.id)));
+        routers.nodes.forEach(Routers.Node::start);
+        routers.runFor(10_000);
+        Routers.Node holder = holders.get(0);
+        assertThat(routers.result(holder.router.localReplicas()))
+                .anyMatch(replica -> replica.status().waitingFor().endsWith("--accept-loss"));
+
+        routers.result(holder.router.vouchWithout(holder.id));
+
+        awaitOpen();
+        routers.await(() -> routers.liveAtVenue() == 0);
+        assertThat(routers.refusal(routers.send(front -> front.submit(NEW, RESTING))))
+                .isEqualTo(Refusal.Kind.FORGOTTEN);
+    }
+
+    @Test
+    void aForgottenShardWhoseWitnessesRemainAsksForAVouchOfItsOwn() {
+        start(1, 3);
+        List<Storage.Image> backups = backUp();
+        restOnAnAddedShard();
+        routers.nodes.forEach(node -> node.host.kill());
+        routers.nodes.forEach(node -> node.machine.disk().restore(backups.get(node.id)));
+        routers.nodes.forEach(Routers.Node::start);
+        routers.runFor(5_000);
+        Routers.Node first = routers.nodes.get(0);
+        routers.result(first.router.vouchWithout(0));
+
+        routers.await(() -> routers.result(first.router.foundingReplicas()).stream()
+                .anyMatch(replica -> replica.status().waitingFor().endsWith("--accept-loss")));
+        routers.result(first.router.vouchWithout(0));
+
+        awaitOpen();
+        routers.await(() -> routers.liveAtVenue() == 0);
+    }
+
+    @Test
+    void aPullReachesAShardThatItsRouterHasNeverHeardOf() {
+        start(1, 4);
+        Routers.Node away = routers.nodes.get(3);
+        away.host.kill();
+        routers.runFor(1_000);
+        restOnAnAddedShard();
+        routers.others(away).forEach(node -> node.host.kill());
+        away.start();
+        routers.runFor(1_000);
+
+        routers.result(away.router.pull("ops"));
+        routers.await(() -> routers.result(away.router.pullReport()).done());
+
+        assertThat(routers.liveAtVenue()).isZero();
+        assertThat(routers.result(away.router.pullReport()).sessions())
+                .hasSize(1 + Membership.ADDED_SHARDS_MAX)
+                .allMatch(session -> session.failure().isEmpty());
+    }
+
+    @Test
+    void aCursorFromAForgottenShardIsToldOfTheLoss() {
+        start(1, 3);
+        List<Storage.Image> backups = backUp();
+        routers.addShard(true);
+        Cursor cursor = follow(Cursor.START).cursor;
+        routers.runFor(40_000);
+
+        restore(backups);
+
+        assertThat(follow(cursor).gaps).contains(1);
+        assertThat(routers.refused(
+                                routers.send(front -> front.finishedOrders("", new Cursor(List.of(0L, 0L)), 10, true)))
+                        .code())
+                .isEqualTo(RefusalCode.CURSOR_TOO_OLD);
+    }
+
+    @Test
+    void noShardIsAddedUntilEveryRoutersFileHasRoomForIt() {
+        start(1, 3);
+        Routers.Node asked = routers.nodes.get(0);
+        ThrowingCallable check =
+                () -> asked.router.placementKeeper().shardBound().requireRoomFor(2);
+        restartWithMaxShards(routers.nodes.get(1), 2);
+        routers.nodes.get(2).host.kill();
+        restartWithMaxShards(asked, 2);
+        assertThatThrownBy(check).hasMessageContaining("router 2 is away");
+
+        restartWithMaxShards(routers.nodes.get(2), 1);
+        assertThatThrownBy(check).hasMessageContaining("router 2's file is 1. Next: write 'maxShards: 2'");
+
+        restartWithMaxShards(routers.nodes.get(2), 2);
+        routers.nodes.get(2).host.kill();
+        assertThatCode(check).doesNotThrowAnyException();
+    }
+
+    @Test
+    void aRouterWhoseFileLeavesOutAShardSaysWhatToWrite() {
+        start(1, 3);
+        routers.addShard(false);
+
+        assertThatThrownBy(() -> restartWithMaxShards(routers.nodes.get(0), 1))
+                .hasMessageContaining("write 'maxShards: 2'");
+    }
+
+    private void restartWithMaxShards(Routers.Node node, int maxShards) {
+        if (node.host.alive()) {
+            node.host.kill();
+        }
+        node.file.maxShards = maxShards;
+        node.start();
+        routers.runFor(3_000);
+    }
+
+    private Order restOnAnAddedShard() {
+        routers.addShard(false);
+        list(1);
+        routers.ask(front -> front.submit(NEW, RESTING));
+        routers.await(() -> routers.liveAtVenue() == 1);
+        return order(NEW);
     }
 
     private FaultyAdapter forgetAShardThatTheVenueThenRefuses() {
@@ -581,7 +761,8 @@ class AddedShardTest {
 
     @Test
     void anOrderThatItsShardCannotNameIsNotRepeatedOnAnother() {
-        start(Routers.trading(1, Finality.ORDERED, ArchiveOptions.DEFAULT.withForgottenNamedMax(20), 2, 3));
+        FaultyAdapter adapter = new FaultyAdapter();
+        start(Routers.trading(1, Finality.ORDERED, ArchiveOptions.DEFAULT, 2, 3, router -> adapter, "alder"));
         List<Storage.Image> backups = backUp();
         list(1);
         List<OrderKey> keys = IntStream.range(0, 600)
@@ -591,8 +772,14 @@ class AddedShardTest {
             routers.ask(front -> front.submit(key, Routers.buy(1)));
             routers.runFor(100);
         });
-        restore(backups);
-        unkill();
+        adapter.cannotList = true;
+        routers.nodes.forEach(node -> node.machine.powerOff());
+        routers.nodes.forEach(node -> node.machine.disk().restore(backups.get(node.id)));
+        routers.nodes.forEach(Routers.Node::start);
+        routers.awaitReady();
+        routers.ask(front -> front.waive("ops", "alder", Timing.NONE));
+        routers.reopen();
+        awaitOpen();
         list(0);
 
         for (OrderKey key : keys) {
@@ -807,12 +994,6 @@ class AddedShardTest {
         final List<Integer> gaps = new ArrayList<>();
         Cursor cursor = Cursor.START;
         boolean live;
-
-        /** As a FIX session's is. */
-        @Override
-        public Front.ReadersPast past() {
-            return Front.ReadersPast.BEYOND_CURSOR;
-        }
 
         @Override
         public void changed(Order order, Cursor after) {

@@ -69,6 +69,7 @@ class GrownFoldersTest {
         assertThat(filesIn(RELEASES)).isNotEmpty();
         for (Path zip : filesIn(RELEASES)) {
             prepare(2, NO_SNAPSHOTS);
+            routers.nodes.forEach(node -> node.file.maxShards = FIRST_SHARDS + 1);
             runUntil(CUT_MILLIS + 1_000);
             String then = ClusterFolders.open(zip, routers);
             routers.runFor(15_000);

@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import io.crossvenue.core.Refusal.Kind;
 import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.history.LostFills;
 import io.crossvenue.core.order.FixOrigin;
@@ -21,6 +22,7 @@ import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.platform.Disk;
 import io.crossvenue.router.ArchiveOptions;
+import io.crossvenue.router.call.Timing;
 import io.crossvenue.venue.config.Fault;
 import io.crossvenue.venue.config.Faults;
 import io.crossvenue.venue.config.VenueEvent;
@@ -210,16 +212,16 @@ class LostHistoryTest {
     }
 
     @Test
-    void ofTooManyForgottenOrdersTheNewestAreNamedAndNoneIsDenied() {
-        Terms terms = forgetTooMany();
+    void noForgottenOrderIsDeniedThoughNoneIsNamed() {
+        Terms terms = forgetUnnamed();
 
         assertThat(submit("o999", buy(7))).isEqualTo(Kind.FORGOTTEN);
         assertThat(submit("o400", terms)).isEqualTo(Kind.FORGOTTEN);
     }
 
     @Test
-    void anUndatedRepeatOfOneOfTheOldestDoesNotTradeAgain() {
-        forgetTooMany();
+    void anUndatedRepeatOfOneOfThemDoesNotTradeAgain() {
+        forgetUnnamed();
         long before = routers.childrenAtVenue();
 
         assertThatThrownBy(() -> routers.trade("o400", 7)).hasMessageContaining("Crossvenue-Decided");
@@ -233,8 +235,8 @@ class LostHistoryTest {
     }
 
     @Test
-    void noRepeatOfAnyOfThemTradesAgainThoughItSaysThatItIsNew() {
-        forgetTooMany();
+    void noRepeatOfAnyOfThemTradesAgainThoughItHasANewDate() {
+        forgetUnnamed();
         routers.nodes.forEach(node -> node.host.kill());
         routers.nodes.forEach(Routers.Node::start);
         routers.awaitReady();
@@ -243,11 +245,12 @@ class LostHistoryTest {
 
         for (int i = 0; i < 1_000; i++) {
             OrderKey key = key("o" + i);
-            assertThat(routers.refusal(routers.send(
-                            front -> front.submit(key, buy(7), front.now().decidedAt(front.clockMicros())))))
+            assertThat(routers.refusal(routers.send(front -> front.submit(
+                            key,
+                            buy(7),
+                            front.now().decidedAt(front.clockMicros()).perhapsRepeated()))))
                     .isEqualTo(Kind.FORGOTTEN);
         }
-        assertThat(submit("o400", overFix(1))).as("over FIX, unmarked").isEqualTo(Kind.FORGOTTEN);
         routers.runFor(1_000);
 
         assertThat(routers.childrenAtVenue()).isEqualTo(before);
@@ -255,7 +258,7 @@ class LostHistoryTest {
 
     @Test
     void ordersThatSayTheyAreNewStillEnterAndSoDoAllAfterRetention() {
-        forgetTooMany();
+        forgetUnnamed();
         routers.nodes.forEach(node -> node.host.skewClock(0));
         routers.runFor(5_000);
         long before = routers.childrenAtVenue();
@@ -274,8 +277,9 @@ class LostHistoryTest {
         return buy(7).with(OrderOptions.NONE.withFix(new FixOrigin(token, 0, List.of(), null, 0, null)));
     }
 
-    private Terms forgetTooMany() {
-        routers = Routers.withArchive(1, ArchiveOptions.DEFAULT.withForgottenNamedMax(100));
+    private Terms forgetUnnamed() {
+        FaultyAdapter adapter = new FaultyAdapter();
+        routers = Routers.trading(1, Finality.ORDERED, ArchiveOptions.DEFAULT, 1, 3, router -> adapter, "alder");
         List<Storage.Image> backups = backUp();
         Terms terms = enterWithin(Duration.ofMinutes(1));
         for (int i = 0; i < 1_000; i++) {
@@ -283,9 +287,10 @@ class LostHistoryTest {
             routers.ask(front -> front.submit(key, terms));
             routers.runFor(20);
         }
+        adapter.cannotList = true;
         restore(backups);
+        routers.ask(front -> front.waive("ops", "alder", Timing.NONE));
         routers.runFor(60_000);
-        acceptTheLoss();
         return terms;
     }
 

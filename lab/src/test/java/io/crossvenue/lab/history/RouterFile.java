@@ -44,8 +44,8 @@ final class RouterFile {
     /** From its next start, it logs on to its venues with this password. */
     String password;
 
-    /** From its next start, its file says that its venues grant so many sessions. */
-    Integer sessions;
+    /** From its next start, in place of the usual number. */
+    Integer maxShards;
 
     static RouterSettings forgetful(
             int id,
@@ -105,7 +105,8 @@ final class RouterFile {
                         : listed.routers().get(peer))
                 .toList();
         return new RouterSettings(
-                new Membership(id, peers, listed.shards(), listed.replicas(), listed.founders()),
+                new Membership(id, peers, listed.shards(), listed.replicas(), listed.founders())
+                        .withMaxShards(maxShards == null ? listed.maxShards() : maxShards),
                 all.dataDir(),
                 all.witnessDir(),
                 all.peerTls(),
@@ -124,8 +125,7 @@ final class RouterFile {
                                         venue.address().feed(),
                                         venue.address().settings(),
                                         password),
-                                venue.tls(),
-                                sessions))
+                                venue.tls()))
                         .toList(),
                 lacksFirstDesk || firstDesk != null ? () -> firstDesk : all.firstDesk(),
                 all.keepInMemoryMillis(),

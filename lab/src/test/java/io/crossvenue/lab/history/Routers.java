@@ -29,6 +29,7 @@ import io.crossvenue.lab.scenario.PublishedTerms;
 import io.crossvenue.lab.sim.SecondLedger;
 import io.crossvenue.platform.Host;
 import io.crossvenue.platform.Loop;
+import io.crossvenue.replication.Membership;
 import io.crossvenue.replication.Placement;
 import io.crossvenue.replication.ReplicaStatus;
 import io.crossvenue.replication.node.Replication;
@@ -358,8 +359,10 @@ final class Routers {
         await(() -> shards().count() == total);
     }
 
-    /** Returns how many shards there will be. */
+    /** Returns how many shards there will be. From their next starts, the routers' files leave all the room that they can. */
     int askForShard(boolean reserved) {
+        int most = settings.apply(0).membership().shards() + Membership.ADDED_SHARDS_MAX;
+        nodes.forEach(node -> node.file.maxShards = most);
         Router router = running().findFirst().orElseThrow().router;
         PlacementKeeper keeper = router.placementKeeper();
         int total = router.placement().shards().size() + 1;

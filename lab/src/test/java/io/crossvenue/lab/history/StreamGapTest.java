@@ -1,7 +1,6 @@
 package io.crossvenue.lab.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Order;
@@ -11,7 +10,6 @@ import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
 import io.crossvenue.router.front.Cursor;
 import io.crossvenue.router.front.Front;
-import io.crossvenue.router.front.Front.ReadersPast;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -19,10 +17,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 @Tag("slow")
 class StreamGapTest {
@@ -59,7 +54,7 @@ class StreamGapTest {
         Cursor saved = loseInARestore(() -> routers.rest("lost"));
         routers.runFor(resumedAtOnce ? 1 : 5_000);
 
-        Heard heard = new Heard(ReadersPast.AT_CURSOR);
+        Heard heard = new Heard(false);
         routers.ask(front -> CompletableFuture.completedFuture(front.stream("ann", saved, heard)));
         routers.runFor(5_000);
 
@@ -71,19 +66,18 @@ class StreamGapTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"BEYOND_CURSOR,1", "BEYOND_CURSOR,5000", "UNKNOWN,1", "UNKNOWN,5000"})
-    void alsoIfTheLostOrderHadNoChild(ReadersPast past, long resumedAfterMillis) {
+    @CsvSource({"false,1", "false,5000", "true,1", "true,5000"})
+    void alsoIfTheLostOrderHadNoChild(boolean pastUnknown, long resumedAfterMillis) {
         Cursor saved = loseInARestore(this::enterWithNoChild);
         routers.runFor(resumedAfterMillis);
 
-        Heard heard = new Heard(past);
-        Cursor from = past == ReadersPast.UNKNOWN ? Cursor.START : saved;
+        Heard heard = new Heard(pastUnknown);
+        Cursor from = pastUnknown ? Cursor.START : saved;
         routers.ask(front -> CompletableFuture.completedFuture(front.stream("ann", from, heard)));
         routers.runFor(5_000);
 
         assertThat(heard.messages).containsOnlyOnce("gap on 0");
-        assertThat(catchUp(catchUp(Cursor.START).live.join(), ReadersPast.BEYOND_CURSOR).messages)
-                .isEmpty();
+        assertThat(catchUp(catchUp(Cursor.START).live.join()).messages).isEmpty();
     }
 
     @Test
@@ -116,21 +110,18 @@ class StreamGapTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/plain-cursor-and-an-unseen-loss.md",
-            withExceptions = MultipleFailuresError.class)
     void soIsOneIfTheBackupIsOnlySecondsOld() {
         Cursor saved = loseInARestore(this::enterWithNoChild);
         routers.awaitReady();
         Heard heard = catchUp(saved);
 
-        assertSoftly(promise -> promise.assertThat(heard.messages).contains("gap on 0"));
+        assertThat(heard.messages).containsExactly("gap on 0");
     }
 
     @ParameterizedTest
-    @EnumSource
-    void aStreamThatStaysOpenThroughALongOutageIsToldOnce(ReadersPast past) {
-        Heard heard = new Heard(past);
+    @ValueSource(booleans = {false, true})
+    void aStreamThatStaysOpenThroughALongOutageIsToldOnce(boolean pastUnknown) {
+        Heard heard = new Heard(pastUnknown);
         routers.ask(front -> CompletableFuture.completedFuture(front.stream("ann", Cursor.START, heard)));
         routers.runFor(1_000);
 
@@ -142,27 +133,32 @@ class StreamGapTest {
     }
 
     @Test
-    void aPowerCutIsNoGapForAPlainCursor() {
+    void aPowerCutLooksTheSameSoItIsToldOnceWithAnAlert() {
         routers.trade("seen", 1_00);
         Cursor saved = catchUp(Cursor.START).live.join();
         routers.nodes.forEach(node -> node.machine.powerOff());
         routers.nodes.forEach(Routers.Node::start);
         routers.awaitReady();
 
-        assertThat(catchUp(saved).messages).isEmpty();
+        Heard heard = catchUp(saved);
+
+        assertThat(heard.messages).containsExactly("gap on 0");
+        assertThat(catchUp(heard.live.join()).messages).isEmpty();
+        assertThat(routers.ask(front -> front.health(0)).alerts())
+                .filteredOn(alert -> alert.text().contains("keys that were revoked since it work again"))
+                .hasSize(1);
     }
 
     @Test
     void aFirstStartAndAnElectionAreNoGap() {
         routers.trade("seen", 1_00);
-        Heard first = catchUp(Cursor.START, ReadersPast.UNKNOWN);
+        Heard first = catchUp(Cursor.START, true);
         routers.leader().host.kill();
         routers.runFor(5_000);
 
         assertThat(first.messages).doesNotContain("gap on 0");
-        assertThat(catchUp(Cursor.START, ReadersPast.UNKNOWN).messages).doesNotContain("gap on 0");
-        assertThat(catchUp(first.live.join(), ReadersPast.BEYOND_CURSOR).messages)
-                .isEmpty();
+        assertThat(catchUp(Cursor.START, true).messages).doesNotContain("gap on 0");
+        assertThat(catchUp(first.live.join()).messages).isEmpty();
     }
 
     private void enterWithNoChild() {
@@ -188,11 +184,11 @@ class StreamGapTest {
     }
 
     private Heard catchUp(Cursor from) {
-        return catchUp(from, ReadersPast.AT_CURSOR);
+        return catchUp(from, false);
     }
 
-    private Heard catchUp(Cursor from, ReadersPast past) {
-        Heard heard = new Heard(past);
+    private Heard catchUp(Cursor from, boolean pastUnknown) {
+        Heard heard = new Heard(pastUnknown);
         routers.ask(front -> {
             Front.Subscription stream = front.stream("", from, heard);
             return heard.live.whenComplete((at, failure) -> stream.close());
@@ -204,15 +200,15 @@ class StreamGapTest {
         final List<String> messages = new ArrayList<>();
         final CompletableFuture<Cursor> live = new CompletableFuture<>();
 
-        private final ReadersPast past;
+        private final boolean pastUnknown;
 
-        Heard(ReadersPast past) {
-            this.past = past;
+        Heard(boolean pastUnknown) {
+            this.pastUnknown = pastUnknown;
         }
 
         @Override
-        public ReadersPast past() {
-            return past;
+        public boolean pastUnknown() {
+            return pastUnknown;
         }
 
         @Override

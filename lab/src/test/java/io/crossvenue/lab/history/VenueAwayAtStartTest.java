@@ -74,7 +74,7 @@ class VenueAwayAtStartTest {
         routers.await(() -> order(birchOnly).status() == Status.FILLED);
         assertThat(tradeAnew().filled()).isEqualTo(7_00);
         assertThat(health().uncheckedVenues()).isEmpty();
-        assertThat(health().alerts()).extracting(Note::by).containsExactly("ops", "alder", "alder");
+        assertThat(health().alerts()).extracting(Note::by).containsExactly("ops", "alder", "alder", "router");
         assertThat(health().alerts().subList(1, 3))
                 .allMatch(alert -> alert.text().startsWith("alder takes no logon"));
     }

@@ -108,6 +108,7 @@ public final class Replication implements AutoCloseable {
             // An operator may just have copied the folder here, and a vote must not rest on the page cache.
             host.disk().syncTree(dataDir, AUDIT_FOLDER);
             folder.readPlacement().ifPresent(port.placement()::set);
+            port.shardBound().requireCoversPlacement();
             folder.openIdentity(portLoop.wallMicros(), this::write)
                     .ifPresentOrElse(
                             this::identify,

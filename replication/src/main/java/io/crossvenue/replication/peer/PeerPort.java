@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A router's one port for all links with other routers. */
 public final class PeerPort implements Peers {
-    /** A link that carries only news of the placement. Its handshake tells a new router the identity, and the others its address. */
+    /** A link that carries only news of the placement, and the {@link ShardBound}. Its handshake tells a new router the identity, and the others its address. */
     private static final String PRESENCE = "replication/presence";
 
     private final Host host;
@@ -34,6 +34,7 @@ public final class PeerPort implements Peers {
     private final Directory directory;
     private final Strain strain = new Strain();
     private final CurrentPlacement placement;
+    private final ShardBound shardBound;
     private final Set<Link> presences = new LinkedHashSet<>();
     private final Map<String, PeerService> services = new ConcurrentHashMap<>();
     private final Map<Integer, Long> toldVersions = new ConcurrentHashMap<>();
@@ -51,6 +52,7 @@ public final class PeerPort implements Peers {
         this.portLoop = portLoop;
         this.isAskingEarlierRouters = membership.self() >= membership.founders();
         this.placement = new CurrentPlacement(membership.firstPlacement());
+        this.shardBound = new ShardBound(membership, placement);
         this.directory = new Directory(host, portLoop, membership, placement, onNews);
     }
 
@@ -130,6 +132,10 @@ public final class PeerPort implements Peers {
     @Override
     public CurrentPlacement placement() {
         return placement;
+    }
+
+    public ShardBound shardBound() {
+        return shardBound;
     }
 
     /** Until this is called, no link to another router opens. */
@@ -242,12 +248,15 @@ public final class PeerPort implements Peers {
             directory.countPresence(router, weight);
             presences.add(opened);
             presencesOf.merge(router, 1, Integer::sum);
+            opened.send(shardBound.frame());
             onPresenceOpened.accept(opened);
         }
 
         @Override
         public void received(byte[] frame) {
-            onPresenceFrame.accept(router, frame);
+            if (!shardBound.heard(router, frame)) {
+                onPresenceFrame.accept(router, frame);
+            }
         }
 
         @Override

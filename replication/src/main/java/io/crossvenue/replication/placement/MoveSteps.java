@@ -64,7 +64,7 @@ record MoveSteps(Placement placement, Reports reports) {
                     .filter(router -> reports.of(shard, router) == null)
                     .toList();
             return silent.isEmpty()
-                    ? "its replicas to be ready. If that lasts, see 'crossvenue admin status', which may ask for a vouch"
+                    ? "its replicas to be ready. If that lasts, read /v1/status on its routers, which may ask for a vouch"
                     : "word from routers " + silent + ", which must be running";
         } else if (now.routers().equals(now.goal())) {
             return now.joining().isEmpty() ? "" : "routers " + now.joining() + " to copy the log and join";

@@ -10,6 +10,7 @@ import io.crossvenue.replication.format.BinaryFields;
 import io.crossvenue.replication.format.FormatException;
 import io.crossvenue.replication.peer.Link;
 import io.crossvenue.replication.peer.PeerPort;
+import io.crossvenue.replication.peer.ShardBound;
 import io.crossvenue.replication.placement.PlacementFormat.Revision;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
@@ -116,6 +117,10 @@ public final class PlacementKeeper {
     /** Whether the router runs, as far as this one can tell. */
     public boolean hears(int router) {
         return port.hears(router);
+    }
+
+    public ShardBound shardBound() {
+        return port.shardBound();
     }
 
     public CompletableFuture<Progress> progress() {

@@ -71,10 +71,7 @@ final class RecoveryDecision {
     Optional<Objection> objection(Set<Integer> vouched) {
         if (routers(durableState -> durableState.condition() != StoredLog.Condition.EMPTY)
                 .isEmpty()) {
-            return object(
-                    ReplicationEvent.TOO_MANY_DISKS_LOST,
-                    "a replica that has a log; every disk is empty",
-                    NextStep.RESTORE_A_BACKUP);
+            return objectionToEmptyDisks(vouched);
         } else if (vouched.contains(group.self()) || !mayLackEntries()) {
             return Optional.empty();
         }
@@ -95,6 +92,17 @@ final class RecoveryDecision {
                     NextStep.acceptLoss(group.self()));
         }
         return Optional.empty();
+    }
+
+    /** Every backup may be older than an added shard, so only such a shard can begin again from nothing. */
+    private Optional<Objection> objectionToEmptyDisks(Set<Integer> vouched) {
+        boolean added = group.placement().added() != null;
+        return added && vouched.contains(group.self())
+                ? Optional.empty()
+                : object(
+                        ReplicationEvent.TOO_MANY_DISKS_LOST,
+                        "a replica that has a log; every disk is empty",
+                        added ? NextStep.acceptLoss(group.self()) : NextStep.RESTORE_A_BACKUP);
     }
 
     /** The warnings of the history that goes on. A disk from before a restore may have brought others. */

@@ -123,7 +123,7 @@ class PlacementTest {
         assertThat(steps(grown, Map.of(0, unready, 1, unready)).waitingFor(1))
                 .isEqualTo("word from routers [2], which must be running");
         assertThat(steps(grown, Map.of(0, unready, 1, unready, 2, unready)).waitingFor(1))
-                .contains("admin status", "vouch")
+                .contains("/v1/status", "vouch")
                 .doesNotContain("running");
     }
 

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param fixed a repeat would have the same date, so there is no use in inviting one
  * @param seenRevision of the desk, which the caller was looking at; 0 if they did not say
  * @param epoch of the FIX session that makes the call; else null
- * @param mayRepeat its client did not just make the id, so the same submit may have been sent before, with an earlier date
+ * @param mayRepeat its client has not said that it just made the id, so the same submit may have been sent before, with an earlier date
  * @param laterAmendIds of the same order's amendments that follow this one in its batch
  * @param firstSentMicros of a resent FIX order, by its engine's own clock; else 0
  */

@@ -98,7 +98,7 @@ record ContractRouting(ShardClients clients, DeskView view, DeskCalls deskCalls,
                         Refusal.Kind.UNAVAILABLE,
                         "this router cannot tell whether " + contract
                                 + " had this order on another shard before a restore,"
-                                + " until shard " + shard + " answers; see 'crossvenue admin status'. That shard: "
+                                + " until shard " + shard + " answers; see 'crossvenue admin health'. That shard: "
                                 + refusal.getMessage());
     }
 

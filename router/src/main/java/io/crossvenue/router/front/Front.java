@@ -401,8 +401,9 @@ public interface Front {
 
     /** Hears a stream. */
     interface StreamListener {
-        default ReadersPast past() {
-            return ReadersPast.AT_CURSOR;
+        /** Whether a restore may have lost the reader's cursor, so that even a stream that begins now may follow a gap. */
+        default boolean pastUnknown() {
+            return false;
         }
 
         /** Called first, without waiting for any shard. A stream resumed from here gives all that this one owes. */
@@ -421,18 +422,6 @@ public interface Front {
         default void whenReady(Runnable nextPage) {
             nextPage.run();
         }
-    }
-
-    /**
-     * How much a stream's reader may have heard before. A restore looks like a power cut unless a cursor lies in what it lost, so
-     * either is a gap for a reader who may have heard more than its cursor says.
-     */
-    enum ReadersPast {
-        AT_CURSOR,
-        /** The cursor trails its reader, and may itself have been restored. */
-        BEYOND_CURSOR,
-        /** The reader's cursor may have been lost. */
-        UNKNOWN
     }
 
     /** A stream that is being followed. */

@@ -2,6 +2,7 @@ package io.crossvenue.router.front;
 
 import static io.crossvenue.router.front.Futures.map;
 
+import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Trader;
 import io.crossvenue.core.ledger.FirstSentOrders;
 import io.crossvenue.core.order.Amendment;
@@ -108,25 +109,39 @@ final class OneOrderCalls {
 
     CompletableFuture<Order> settleByHand(
             String by, String childId, List<Execution> fills, String note, boolean route, Timing timing) {
+        KeyCheck key = dispatch.keyOf(by);
         return map(
-                dispatch.one(
-                        dispatch.shardOfOrder(OrderIds.parentOf(childId)),
-                        dispatch.keyOf(by),
-                        new Call.SettleByHand(childId, fills, note, route),
-                        timing),
+                byId(
+                        OrderIds.parentOf(childId),
+                        shard -> dispatch.one(shard, key, new Call.SettleByHand(childId, fills, note, route), timing)),
                 Accepted::order);
     }
 
     CompletableFuture<Order> resume(String by, String orderId, Timing timing) {
-        return map(
-                dispatch.one(dispatch.shardOfOrder(orderId), dispatch.keyOf(by), new Call.Resume(orderId), timing),
-                Accepted::order);
+        KeyCheck key = dispatch.keyOf(by);
+        return map(byId(orderId, shard -> dispatch.one(shard, key, new Call.Resume(orderId), timing)), Accepted::order);
     }
 
     private <T> CompletableFuture<T> about(KeyCheck by, OrderRef order, IntFunction<CompletableFuture<T>> request) {
         return order instanceof OrderRef.ByKey byKey
                 ? routing.finding(by, byKey.key(), request)
-                : request.apply(dispatch.shardOfOrder(((OrderRef.ById) order).orderId()));
+                : byId(((OrderRef.ById) order).orderId(), request);
+    }
+
+    /** A restore may have forgotten the order's shard. Shard 0 searches for those, so only it can call such an order unknown. */
+    private <T> CompletableFuture<T> byId(String orderId, IntFunction<CompletableFuture<T>> request) {
+        int shard = dispatch.shardOfOrder(orderId);
+        if (shard < dispatch.placed()) {
+            return request.apply(shard);
+        }
+        Call search = new Call.Get("", new OrderRef.ById(orderId));
+        return Futures.orElse(
+                request.apply(shard),
+                refusal -> refusal.kind() != Refusal.Kind.NOT_FOUND || shard < dispatch.placed()
+                        ? CompletableFuture.failedFuture(refusal)
+                        : Futures.then(
+                                dispatch.read(0, KeyCheck.NONE, search, ShardReads.CONFIRMED, List::of),
+                                none -> CompletableFuture.failedFuture(refusal)));
     }
 
     private static String owner(Trader viewer) {

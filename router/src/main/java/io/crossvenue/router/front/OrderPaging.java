@@ -3,6 +3,7 @@ package io.crossvenue.router.front;
 import static io.crossvenue.router.front.Futures.map;
 
 import io.crossvenue.core.Refusal;
+import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.order.OrderFilter;
 import io.crossvenue.core.order.RemovedTrades;
 import io.crossvenue.core.session.StreamPosition;
@@ -20,9 +21,11 @@ final class OrderPaging {
 
     private final ShardDispatch dispatch;
     private final int foundingShards;
+    private final int maxShards;
 
-    OrderPaging(ShardDispatch dispatch) {
+    OrderPaging(ShardDispatch dispatch, int maxShards) {
         this.dispatch = dispatch;
+        this.maxShards = maxShards;
         foundingShards = dispatch.count();
     }
 
@@ -55,25 +58,24 @@ final class OrderPaging {
             check(from, Long.MAX_VALUE);
             CompletableFuture<List<Notice.Matches>> parts = dispatch.everyShard(
                     from.positions().size(),
-                    shard -> dispatch.read(
+                    shard -> read(
                             shard,
                             by,
                             new Call.Find(filter, at(from, Long.MAX_VALUE, shard), limit),
-                            ShardReads.CONFIRMED,
-                            Notice.Matches.class::cast));
+                            Notice.Matches.class));
             return map(parts, all -> Pages.matches(all, limit));
         } catch (Refusal refusal) {
             return CompletableFuture.failedFuture(refusal);
         }
     }
 
-    /** A cursor may be from before a shard was added, or from a router that heard of one sooner. */
+    /** A cursor may be from before a shard was added, from a router that heard of one sooner, or from before a restore forgot one. */
     void check(Cursor from, long start) {
         int shards = from.positions().size();
         Refusal.require(
                 from.positions().isEmpty()
                         || (shards >= foundingShards
-                                && shards <= dispatch.placed()
+                                && shards <= Math.max(maxShards, dispatch.placed())
                                 && from.positions().stream()
                                         .allMatch(each -> each >= 0 || start == StreamPosition.FROM_NOW)),
                 "cursor is not one that this cluster gave out");
@@ -87,6 +89,18 @@ final class OrderPaging {
     }
 
     private CompletableFuture<Notice.Many> orders(int shard, KeyCheck by, Call call) {
-        return dispatch.read(shard, by, call, ShardReads.CONFIRMED, Notice.Many.class::cast);
+        return read(shard, by, call, Notice.Many.class);
+    }
+
+    private <T extends Notice> CompletableFuture<T> read(int shard, KeyCheck by, Call call, Class<T> answer) {
+        return Futures.orElse(
+                dispatch.read(shard, by, call, ShardReads.CONFIRMED, answer::cast),
+                refusal -> CompletableFuture.failedFuture(
+                        refusal.kind() == Refusal.Kind.NOT_FOUND && shard >= dispatch.placed()
+                                ? new Refusal(
+                                        RefusalCode.CURSOR_TOO_OLD,
+                                        "this cursor is from before a restore that forgot shard " + shard
+                                                + ", or another cluster's; start again with an empty one, and reconcile")
+                                : refusal));
     }
 }

@@ -14,7 +14,6 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps one leader's {@link LimitShare}s level with the other shards'. A shard that spends more than it earns sinks below
@@ -57,10 +56,6 @@ public final class LimitSharing {
     public void add(Gateway gateway, SessionTurns turns) {
         sessions.put(gateway.terms().name(), turns);
         gateways.add(gateway);
-    }
-
-    public @Nullable SessionTurns turnsAt(String venue) {
-        return sessions.get(venue);
     }
 
     public void remove(Gateway gateway) {

@@ -19,12 +19,6 @@ public final class SessionTurns {
     /** Short enough that a lender whose session is not taken has it back before its replicas look for a better leader. */
     private static final long LOAN_NS = 1_500 * Time.MILLIS;
 
-    /** The borrower that the search for forgotten shards goes by. No shard has this number, so all of them hold back. */
-    private static final int SEARCH = Integer.MAX_VALUE;
-
-    /** Longer than the time between two ticks. */
-    private static final long NOTICE_NS = 300 * Time.MILLIS;
-
     private final Time time;
     private final int shard;
     private final Gateway gateway;
@@ -52,7 +46,7 @@ public final class SessionTurns {
     Optional<SessionStanding> tick() {
         if (borrower == NOBODY) {
             nameBorrower();
-        } else if (borrower != SEARCH) {
+        } else {
             continueLoan();
         }
         if (!gateway.loggedOn() && need() != Need.NONE) {
@@ -66,20 +60,6 @@ public final class SessionTurns {
         return ofInterest
                 ? Optional.of(new SessionStanding(need(), gateway.loggedOn(), ageNs, borrower, session.refusal()))
                 : Optional.empty();
-    }
-
-    /** Leaves the venue for a second, so that the search for forgotten shards can log on. False if it has no session to lend. */
-    public boolean lendToSearch(Runnable whenFree) {
-        if (!gateway.loggedOn() || borrower != NOBODY) {
-            return false;
-        }
-        borrower = SEARCH;
-        time.after(NOTICE_NS, () -> {
-            session.lend();
-            whenFree.run();
-        });
-        time.after(LOAN_NS - NOTICE_NS, () -> borrower = NOBODY);
-        return true;
     }
 
     void heard(int from, SessionStanding theirs) {

@@ -1,5 +1,6 @@
 package io.crossvenue.router.node;
 
+import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.platform.Loop;
@@ -10,6 +11,8 @@ import io.crossvenue.router.shard.leader.RouterContext;
 import io.crossvenue.router.venues.PullReport;
 import io.crossvenue.router.venues.ReportBacklog;
 import io.crossvenue.router.venues.SessionPull;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
@@ -19,12 +22,18 @@ import java.util.stream.Stream;
 
 /** An operator's way to cancel all of the desk's children from this one router, when no leader can. */
 final class Pull {
+    private static final long LOOK_NS = 20 * Time.MILLIS;
+
     private final RouterContext context;
     private final Loop loop;
     private final Supplier<Front> front;
     private final KillAfterPull kill;
     private final KnownVenues known;
-    private List<SessionPull> sessions = List.of();
+    private final List<SessionPull> sessions = new ArrayList<>();
+
+    /** How many venues have yet to be asked about the shards that this router's placement lacks. */
+    private int venuesToFinish;
+
     private boolean begun;
 
     /** Call it from outside any loop. Everything else is on the loop, to which the front belongs too. */
@@ -42,25 +51,51 @@ final class Pull {
         known.heard(desk);
     }
 
-    /** Asks for the desk's kill switch, and logs on to every shard's sessions unless a pull is under way. */
+    /** Asks for the desk's kill switch, and logs on as every shard that there may be, unless a pull is under way. */
     PullReport start(String operator, String cluster) {
         kill.start(operator);
         begun = true;
         if (report().done()) {
-            sessions = IntStream.range(0, context.shardsPlaced())
-                    .boxed()
-                    .flatMap(shard -> context.settings().venues().stream()
-                            .filter(venue -> !known.isRetired(venue.terms().name()))
-                            .map(venue -> logOn(cluster, shard, venue)))
-                    .toList();
+            sessions.clear();
+            context.settings().venues().stream()
+                    .filter(venue -> !known.isRetired(venue.terms().name()))
+                    .forEach(venue -> pullFrom(venue, cluster));
         }
         return report();
+    }
+
+    /** The shards that may not exist come last, so that they take no session or message from those that do. */
+    private void pullFrom(RouterSettings.VenueEndpoint venue, String cluster) {
+        int placed = context.shardsPlaced();
+        venuesToFinish++;
+        whenDone(pullShards(venue, cluster, 0, placed), () -> {
+            venuesToFinish--;
+            pullShards(venue, cluster, placed, context.growth().maxShards());
+        });
+    }
+
+    private List<SessionPull> pullShards(RouterSettings.VenueEndpoint venue, String cluster, int from, int to) {
+        List<SessionPull> begins = IntStream.range(from, to)
+                .mapToObj(shard -> logOn(cluster, shard, venue))
+                .toList();
+        sessions.addAll(begins);
+        return begins;
+    }
+
+    private void whenDone(List<SessionPull> pulls, Runnable task) {
+        if (pulls.stream().allMatch(SessionPull::isDone)) {
+            task.run();
+        } else {
+            loop.schedule(LOOK_NS, () -> whenDone(pulls, task));
+        }
     }
 
     PullReport report() {
         return new PullReport(
                 Stream.concat(sessions.stream().map(SessionPull::report), begun ? unreachable() : Stream.empty())
+                        .sorted(Comparator.comparingInt(PullReport.Session::shard))
                         .toList(),
+                venuesToFinish == 0 && sessions.stream().allMatch(SessionPull::isDone),
                 kill.stop());
     }
 
@@ -89,7 +124,7 @@ final class Pull {
                 terms,
                 cluster,
                 shard,
-                context.shardsPlaced(),
+                Math.max(context.shardsPlaced(), shard + 1),
                 venue.adapter(),
                 context.dialer(
                         loop,

@@ -5,9 +5,10 @@ import java.util.List;
 /**
  * How an operator's pull of the desk's children stands.
  *
+ * @param done no session is at work, and none is yet to log on
  * @param stop what keeps the desk from sending more
  */
-public record PullReport(List<Session> sessions, Stop stop) {
+public record PullReport(List<Session> sessions, boolean done, Stop stop) {
     /** Whether the desk stays stopped if the router that pulled dies. */
     public enum Stop {
         /** Routers that return now would trade until they hear of the kill. */
@@ -26,8 +27,4 @@ public record PullReport(List<Session> sessions, Stop stop) {
      * @param failure why children may still be live there; empty while it goes on, and if none is
      */
     public record Session(int shard, String venue, boolean done, int found, int live, String failure) {}
-
-    public boolean done() {
-        return sessions.stream().allMatch(Session::done);
-    }
 }

@@ -16,7 +16,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Logs on once as a shard that the cluster does not have, to ask whether a venue knows any child of it. It cancels nothing. */
-public final class SessionProbe implements MassStatus.Reader {
+public final class SessionProbe implements BriefSession, MassStatus.Reader {
 
     /** Longer than a venue that lets the old connection win keeps it. */
     private static final long PATIENCE_NS = 4_000 * Time.MILLIS;
@@ -31,19 +31,14 @@ public final class SessionProbe implements MassStatus.Reader {
     private final Consumer<Finding> then;
     private long heardNs;
     private boolean dialled;
-    private boolean loggedOn;
     private boolean done;
 
     /** What the venue has of that shard. */
     public enum Finding {
         CHILDREN,
         NONE,
-        /** It takes no such logon, or gives no list. */
-        NO_SESSION,
-        /** It says that the account has too many sessions. */
-        NO_ROOM,
-        /** The session ended or fell silent before its list did. */
-        CUT_SHORT
+        /** It took no such logon, or gave no whole list. */
+        UNKNOWN
     }
 
     /** @param keptMicros how far back to list */
@@ -70,7 +65,6 @@ public final class SessionProbe implements MassStatus.Reader {
 
     @Override
     public long sinceMicros(long venueMicros) {
-        loggedOn = true;
         heardNs = time.nowNs();
         return venueMicros - keptMicros;
     }
@@ -98,14 +92,15 @@ public final class SessionProbe implements MassStatus.Reader {
 
     @Override
     public void unavailable(long venueMicros) {
-        finish(Finding.NO_SESSION);
+        finish(Finding.UNKNOWN);
     }
 
+    @Override
     public boolean isDone() {
         return done;
     }
 
-    /** Gives up without an answer. */
+    @Override
     public void close() {
         if (!done) {
             done = true;
@@ -119,21 +114,16 @@ public final class SessionProbe implements MassStatus.Reader {
             dialled = true;
             dial.run();
         } else {
-            giveUp();
+            finish(Finding.UNKNOWN);
         }
     }
 
     private void watch() {
         if (time.nowNs() - heardNs > PATIENCE_NS) {
-            giveUp();
+            finish(Finding.UNKNOWN);
         } else if (!done) {
             time.after(LOOK_NS, this::watch);
         }
-    }
-
-    private void giveUp() {
-        Finding refused = session.refusal() == LogonRefusal.TOO_MANY_SESSIONS ? Finding.NO_ROOM : Finding.NO_SESSION;
-        finish(loggedOn ? Finding.CUT_SHORT : refused);
     }
 
     private void finish(Finding finding) {

@@ -20,7 +20,7 @@ import java.util.function.Function;
  * Takes over one shard's session at one venue, cancels until the venue lists nothing live, and logs out. It logs on only
  * once, so that it never fights a leader for the session. It uses no ledger, and tells none.
  */
-public final class SessionPull implements MassStatus.Reader {
+public final class SessionPull implements BriefSession, MassStatus.Reader {
     /** Longer than a venue that lets the old connection win keeps it. */
     private static final long LOGON_NS = 4_000 * Time.MILLIS;
 
@@ -67,6 +67,16 @@ public final class SessionPull implements MassStatus.Reader {
 
     public PullReport.Session report() {
         return new PullReport.Session(shard, gateway.terms().name(), done, found.size(), live, failure);
+    }
+
+    @Override
+    public boolean isDone() {
+        return done;
+    }
+
+    @Override
+    public void close() {
+        finish("the pull was cut short");
     }
 
     @Override
@@ -159,7 +169,7 @@ public final class SessionPull implements MassStatus.Reader {
             done = true;
             failure = why;
             gateway.disconnected();
-            session.logOut("an operator's pull has ended");
+            session.logOut("the pull has ended");
         }
     }
 }

@@ -31,7 +31,7 @@ class OrderStreamTest implements Front.StreamListener {
                         List.of(openingSince(500), openingSince(700)),
                         List.of(openingSince(500), openingSince(700)),
                         List.of(510L, openingSince(700)));
-        assertThat(silent.asked).containsExactly(new Call.Follow("ann", openingSince(700), 700));
+        assertThat(silent.asked).containsExactly(new Call.Follow("ann", openingSince(700), 700, 700));
     }
 
     @Test
@@ -39,8 +39,8 @@ class OrderStreamTest implements Front.StreamListener {
         open(400L, FROM_NOW);
 
         assertThat(cursors).containsExactly(List.of(400L, openingSince(0)));
-        assertThat(silent.asked).containsExactly(new Call.Follow("ann", openingSince(0), 0));
-        assertThat(answering.asked).containsExactly(new Call.Follow("ann", 400, 0));
+        assertThat(silent.asked).containsExactly(new Call.Follow("ann", openingSince(0), 0, 0));
+        assertThat(answering.asked).containsExactly(new Call.Follow("ann", 400, 0, 400));
     }
 
     @Test
@@ -49,7 +49,7 @@ class OrderStreamTest implements Front.StreamListener {
 
         answering.tell(new Notice.Changes(0, range(1, 1), 10, true));
 
-        assertThat(answering.asked).last().isEqualTo(new Call.Follow("ann", 10, 500));
+        assertThat(answering.asked).last().isEqualTo(new Call.Follow("ann", 10, 500, 10));
         assertThat(cursors).containsOnly(List.of(openingSince(500), openingSince(700)));
     }
 

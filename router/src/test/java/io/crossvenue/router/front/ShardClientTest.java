@@ -131,14 +131,14 @@ class ShardClientTest {
         run(700);
         assertThat(own.only().call()).isEqualTo(new Call.Abandon());
         CallEnvelope moved = third.only();
-        assertThat(moved.call()).isEqualTo(new Call.Read(7, DeskVersion.NONE, new Call.Follow("ann", 7, 0)));
+        assertThat(moved.call()).isEqualTo(new Call.Read(7, DeskVersion.NONE, new Call.Follow("ann", 7, 0, 7)));
         third.say(new Notice.Changes(moved.id(), List.of(), 20, false));
 
         own.version = 20;
         run(1_000);
         assertThat(own.taken()).isEmpty();
         run(1_500);
-        assertThat(own.only().call()).isEqualTo(new Call.Read(20, DeskVersion.NONE, new Call.Follow("ann", 20, 0)));
+        assertThat(own.only().call()).isEqualTo(new Call.Read(20, DeskVersion.NONE, new Call.Follow("ann", 20, 0, 20)));
         assertThat(leader.taken()).isEmpty();
     }
 
@@ -180,7 +180,7 @@ class ShardClientTest {
             }
         };
         for (int each = 0; each < streams; each++) {
-            client.reads.follow(new Call.Follow("ann", 7, 0), 7, follower);
+            client.reads.follow(new Call.Follow("ann", 7, 0, 7), 7, follower);
             own.say(new Notice.Changes(own.only().id(), List.of(), 7, false));
         }
 

@@ -51,8 +51,8 @@ final class OwnRouter implements LocalRouter, LocalRouter.FaultHooks {
     }
 
     @Override
-    public void requireSessions(int shards) {
-        config.requireSessions(shards);
+    public void requireRoomFor(int shards) {
+        router.placementKeeper().shardBound().requireRoomFor(shards);
     }
 
     @Override
@@ -73,6 +73,11 @@ final class OwnRouter implements LocalRouter, LocalRouter.FaultHooks {
     @Override
     public CompletableFuture<List<Front.ReplicaView>> replicas() {
         return router.localReplicas();
+    }
+
+    @Override
+    public CompletableFuture<List<Front.ReplicaView>> foundingReplicas() {
+        return router.foundingReplicas();
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.crossvenue.router.shard.history;
 
 import io.crossvenue.core.Time;
+import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.history.HistoryState;
 import io.crossvenue.core.lead.ShardHealth;
 import io.crossvenue.core.ledger.HistoryCommand;
@@ -11,53 +12,52 @@ import io.crossvenue.router.RouterEvent;
 import io.crossvenue.router.RouterSettings;
 import io.crossvenue.router.shard.leader.LeaderTerm;
 import io.crossvenue.router.shard.leader.RouterContext;
+import io.crossvenue.router.venues.SessionProbe;
 import io.crossvenue.router.venues.SessionProbe.Finding;
+import io.crossvenue.router.venues.SessionPull;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
-import java.util.function.Consumer;
+import java.util.Set;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Shard 0's search at one venue for shards that were added after a backup was taken. It follows every start with no witness,
- * the first too, since a restore of the folders that init made looks the same. Where shard 0's own list covers the whole
- * account, that is the search. Elsewhere it logs on as all shards that could have been added, at once. One that has children is
- * added again, and its own check then names and cancels them. Until then shard 0 does not call the venue checked, so no shard trades.
- *
- * <p>A refused logon proves nothing. If the account has no session to spare, shard 0 lends its own. If that does not help, only
- * an operator can end the search: by a waiver, or by the venue's {@code sessions}, beyond which no shard is ever added.
+ * Shard 0's check, after a start with no witness, that one venue has no child of a shard which a restore forgot. It asks about each
+ * shard that the cluster's file allows and the placement lacks. One that has children is added again, and its own check then names
+ * and cancels them. The venue stays unchecked until every such shard is accounted for: a refused logon proves nothing.
  */
 final class ForgottenShards {
 
     private static final Logger LOG = LoggerFactory.getLogger(ForgottenShards.class);
     private static final long AGAIN_NS = 100 * Time.MILLIS;
-    private static final long FAILED_AGAIN_NS = 1_000 * Time.MILLIS;
-    private static final long REFUSED_AGAIN_MAX_NS = 30_000 * Time.MILLIS;
     private static final long ADD_AGAIN_NS = 3_000 * Time.MILLIS;
+    private static final long REFUSED_AGAIN_NS = 1_000 * Time.MILLIS;
+    private static final long REFUSED_AGAIN_MAX_NS = 30_000 * Time.MILLIS;
+
+    /** Longer than a shard takes to begin while all its routers run. */
+    private static final long FOUNDING_NS = 5_000 * Time.MILLIS;
 
     private final RouterContext context;
     private final LeaderTerm term;
     private final RouterSettings.VenueEndpoint venue;
     private final String name;
 
-    /** The last start for which the search has ended. */
-    private long searchedSerial;
+    /** The shards of which the venue has listed no child, since the start that {@link #serial} names. */
+    private final Set<Integer> childless = new HashSet<>();
+
+    /** By shard, of those that cannot begin. */
+    private final Map<Integer, SessionPull> pulls = new HashMap<>();
+
+    private long serial;
 
     /** The highest shard of which the venue has shown a child. */
     private int highestSeen;
 
-    /** Whether a probe of the last round had a session, which the venue may be slow to free. */
-    private boolean heldASession;
-
-    /** Whether shard 0 has left the venue for this round. */
-    private boolean onLoan;
-
-    /** Or for any round of this search. */
-    private boolean lent;
-
-    /** The last wait after a round that nothing could help, or 0 if a probe has got in since. */
+    /** The last wait after a round that learned nothing, or 0. */
     private long refusedAgainNs;
 
     ForgottenShards(RouterContext context, LeaderTerm term, RouterSettings.VenueEndpoint venue) {
@@ -72,135 +72,107 @@ final class ForgottenShards {
         if (isDue()) {
             childIds.stream()
                     .mapToInt(id -> OrderIds.shardOfOrder(ahead().ids().cluster(), OrderIds.parentOf(id)))
-                    .filter(shard -> shard < shardsMax())
+                    .filter(shard -> shard < context.settings().membership().shards() + Membership.ADDED_SHARDS_MAX)
                     .forEach(this::seen);
         }
     }
 
-    /** Runs the task at once, unless a search is due. */
-    void then(Runnable done) {
+    /**
+     * Call it when the venue has listed to shard 0.
+     *
+     * @param done runs at once, unless a search is due
+     * @param refused runs instead if the venue leaves shards in doubt, and is given the time until the next try
+     */
+    void search(Runnable done, LongConsumer refused) {
         if (!isDue()) {
             done.run();
             return;
         }
-        long serial = ahead().history().restart().serial();
-        List<Integer> unasked = venue.guarantees().listsAllShards()
-                ? List.of()
-                : IntStream.range(0, shardsMax()).boxed().toList();
-        search(context.shards(ahead().desk()).count(), unasked, () -> {
-            searchedSerial = serial;
-            onceBack(done);
-        });
-    }
-
-    /** Otherwise the desk would open, and refuse its first orders for want of the venue. */
-    private void onceBack(Runnable task) {
-        if (lent && !term.leader.gateway(name).inContact()) {
-            term.after(AGAIN_NS, () -> onceBack(task));
-        } else {
-            lent = false;
-            task.run();
+        if (serial != restart().serial()) {
+            serial = restart().serial();
+            childless.clear();
         }
+        searchFrom(context.shards(ahead().desk()).count(), done, refused);
     }
 
     private boolean isDue() {
-        HistoryState.Restart restart = ahead().history().restart();
-        return ahead().ids().shard() == 0 && restart.unchecked().contains(name) && restart.serial() != searchedSerial;
+        return ahead().ids().shard() == 0 && restart().unchecked().contains(name);
     }
 
-    /** The shards before this one need no search. */
-    private void search(int shard, List<Integer> unasked, Runnable done) {
+    /** The shards before this one are accounted for. */
+    private void searchFrom(int shard, Runnable done, LongConsumer refused) {
         if (shard < context.shardsPlaced()) {
-            awaitCheck(shard, () -> search(shard + 1, unasked, done));
+            awaitCheck(shard, term.nowNs(), () -> searchFrom(shard + 1, done, refused));
+            return;
         } else if (shard <= highestSeen) {
             LOG.error(
                     "{} has children of shard {}, which the cluster has forgotten. Adding it again", name, highestSeen);
             context.host().count(RouterEvent.FORGOTTEN_SHARD_FOUND);
-            add(highestSeen + 1, 0, () -> search(shard, unasked, done));
+            add(highestSeen + 1, 0, () -> searchFrom(shard, done, refused));
+            return;
+        }
+        List<Integer> inDoubt = IntStream.range(shard, context.growth().maxShards())
+                .filter(each -> !childless.contains(each))
+                .boxed()
+                .toList();
+        if (inDoubt.isEmpty() || venue.guarantees().listsAllShards()) {
+            done.run();
         } else {
-            List<Integer> rest = unasked.stream().filter(each -> each >= shard).toList();
-            if (rest.isEmpty()) {
-                done.run();
-            } else {
-                probe(rest, left -> search(shard, left, done));
-            }
+            probe(inDoubt, () -> searchFrom(shard, done, refused), refused);
         }
     }
 
-    /** Gives the shards that must be asked again. */
-    private void probe(List<Integer> shards, Consumer<List<Integer>> then) {
-        Map<Integer, Finding> findings = new TreeMap<>();
+    /** Probes can take each other's sessions, so a round in which any got in is followed by another. */
+    private void probe(List<Integer> shards, Runnable goOn, LongConsumer refused) {
+        Map<Integer, Finding> findings = new HashMap<>();
         for (int shard : shards) {
-            term.probe(venue, shard, finding -> {
-                findings.put(shard, finding);
-                if (finding == Finding.CHILDREN) {
-                    seen(shard);
-                }
-                if (findings.size() == shards.size()) {
-                    conclude(findings, then);
-                }
-            });
+            term.logOnAs(
+                    shard,
+                    venue,
+                    dial -> new SessionProbe(
+                            context.host(),
+                            term,
+                            terms(),
+                            new OrderIds(ahead().ids().cluster(), shard),
+                            context.settings().archive().retentionMillis() * 1_000,
+                            venue.adapter(),
+                            dial,
+                            finding -> term.after(0, () -> {
+                                findings.put(shard, finding);
+                                if (findings.size() == shards.size()) {
+                                    conclude(findings, goOn, refused);
+                                }
+                            })));
         }
     }
 
-    private void conclude(Map<Integer, Finding> findings, Consumer<List<Integer>> then) {
-        List<Integer> left = findings.keySet().stream()
-                .filter(shard -> findings.get(shard) != Finding.CHILDREN && findings.get(shard) != Finding.NONE)
-                .toList();
-        boolean allRefused = left.size() == findings.size() && !findings.containsValue(Finding.CUT_SHORT);
-        boolean wasOnLoan = onLoan;
-        boolean mayPass = heldASession || !(onLoan || term.leader.gateway(name).inContact());
-        heldASession = !allRefused;
-        onLoan = false;
-        if (left.isEmpty()) {
-            then.accept(left);
-        } else if (left.size() < findings.size()) {
+    private void conclude(Map<Integer, Finding> findings, Runnable goOn, LongConsumer refused) {
+        findings.forEach((shard, finding) -> {
+            if (finding == Finding.NONE) {
+                childless.add(shard);
+            } else if (finding == Finding.CHILDREN) {
+                seen(shard);
+            }
+        });
+        if (findings.values().stream().anyMatch(finding -> finding != Finding.UNKNOWN)) {
             refusedAgainNs = 0;
-            term.after(AGAIN_NS, () -> then.accept(left));
-        } else if (!allRefused || mayPass) {
-            term.after(FAILED_AGAIN_NS, () -> then.accept(left));
-        } else if (findings.containsValue(Finding.NO_ROOM) && !wasOnLoan) {
-            onLoan = term.lendToSearch(name, () -> term.after(AGAIN_NS, () -> then.accept(left)));
-            lent |= onLoan;
-            if (!onLoan) {
-                term.after(FAILED_AGAIN_NS, () -> then.accept(left));
-            }
-        } else {
-            refused(left, then);
+            term.after(findings.containsValue(Finding.UNKNOWN) ? AGAIN_NS : 0, goOn);
+            return;
         }
-    }
-
-    /** The venue takes shard 0's logon, and none of these. */
-    private void refused(List<Integer> shards, Consumer<List<Integer>> then) {
-        Integer sessions = venue.sessions();
-        List<Integer> possible = shards.stream()
-                .filter(shard -> sessions == null || shard < sessions)
-                .toList();
-        HistoryState.Restart restart = ahead().history().restart();
-        if (possible.isEmpty()) {
-            then.accept(possible);
-        } else if (!restart.awaited().contains(name)) {
-            if (!restart.nothingRestored()) {
-                term.leader.propose(new HistoryCommand.Unlisted());
-            }
-            then.accept(List.of());
-        } else {
-            if (refusedAgainNs == 0) {
-                term.alert(name, whatEndsTheWait(possible));
-            }
-            refusedAgainNs = Math.min(Math.max(FAILED_AGAIN_NS, 2 * refusedAgainNs), REFUSED_AGAIN_MAX_NS);
-            term.after(refusedAgainNs, () -> then.accept(possible));
+        // The first refusal may only mean that the venue is slow to free a session.
+        if (refusedAgainNs == REFUSED_AGAIN_NS) {
+            term.alert(name, whatEndsTheWait(findings.keySet().stream().sorted().toList()));
         }
+        refusedAgainNs = Math.min(Math.max(REFUSED_AGAIN_NS, 2 * refusedAgainNs), REFUSED_AGAIN_MAX_NS);
+        refused.accept(refusedAgainNs);
     }
 
     private String whatEndsTheWait(List<Integer> shards) {
         return "takes no logon as shards " + shards
-                + ", so the cluster cannot tell whether a restore forgot one of them,"
-                + " and takes no order. If the account has never had more than " + shards.get(0)
-                + " order sessions, set"
-                + " 'sessions: " + shards.get(0)
-                + "' for this venue in the cluster's file, and no start will wait for this"
-                + " again. To go on now: crossvenue admin waive " + name
+                + ", so the cluster cannot tell whether a restore forgot one of them."
+                + " If it has never had more than " + context.shardsPlaced() + ", write 'maxShards: "
+                + context.shardsPlaced() + "' in every router's file, and restart the routers one at a time."
+                + " To trade meanwhile: crossvenue admin waive " + name
                 + ", with --nothing-restored if every router started on its own current data";
     }
 
@@ -208,15 +180,55 @@ final class ForgottenShards {
         highestSeen = Math.max(highestSeen, shard);
     }
 
-    private void awaitCheck(int shard, Runnable then) {
+    private void awaitCheck(int shard, long sinceNs, Runnable then) {
+        if (!isFounding(shard)) {
+            askWhetherChecked(shard, then);
+            return;
+        } else if (term.nowNs() - sinceNs > FOUNDING_NS) {
+            cancelChildrenOf(shard);
+        }
+        term.after(AGAIN_NS, () -> awaitCheck(shard, sinceNs, then));
+    }
+
+    /** A shard that has yet to begin has sent no child, so any that is live is from a life that the cluster has forgotten. */
+    private void cancelChildrenOf(int shard) {
+        SessionPull last = pulls.get(shard);
+        boolean forgotten =
+                shard == highestSeen || (last != null && last.report().found() > 0);
+        if (forgotten && ahead().history().lastLossMicros() < restart().atMicros()) {
+            term.leader.propose(new HistoryCommand.HistoryLost(
+                    0,
+                    0,
+                    name + " has children of shard " + shard
+                            + ", which has yet to begin again. 'crossvenue admin placement' shows what it waits for"));
+        }
+        if (last == null || (last.isDone() && !last.report().failure().isEmpty())) {
+            pulls.put(
+                    shard,
+                    term.logOnAs(
+                            shard,
+                            venue,
+                            dial -> new SessionPull(
+                                    context.host(),
+                                    term,
+                                    terms(),
+                                    ahead().ids().cluster(),
+                                    shard,
+                                    context.shardsPlaced(),
+                                    venue.adapter(),
+                                    dial)));
+        }
+    }
+
+    private void askWhetherChecked(int shard, Runnable then) {
         context.health()
                 .ask(
                         shard,
                         (health, desk) -> term.execute(() -> {
-                            if (health != null && hasChecked(health) && isAskedByFronts(shard)) {
+                            if (health != null && hasChecked(health)) {
                                 then.run();
                             } else {
-                                term.after(AGAIN_NS, () -> awaitCheck(shard, then));
+                                term.after(AGAIN_NS, () -> askWhetherChecked(shard, then));
                             }
                         }));
     }
@@ -226,9 +238,9 @@ final class ForgottenShards {
                 && !health.uncheckedVenues().contains(name);
     }
 
-    /** They ask no shard about a repeat until it is founded. */
-    private boolean isAskedByFronts(int shard) {
-        return !context.growth().placement().shard(shard).isFounding();
+    /** Fronts ask no shard about a repeat until it is founded. */
+    private boolean isFounding(int shard) {
+        return context.growth().placement().shard(shard).isFounding();
     }
 
     private void add(int count, long waitedNs, Runnable then) {
@@ -241,8 +253,12 @@ final class ForgottenShards {
         term.after(AGAIN_NS, () -> add(count, waitedNs + AGAIN_NS, then));
     }
 
-    private int shardsMax() {
-        return context.settings().membership().shards() + Membership.ADDED_SHARDS_MAX;
+    private VenueTerms terms() {
+        return term.leader.gateway(name).terms();
+    }
+
+    private HistoryState.Restart restart() {
+        return ahead().history().restart();
     }
 
     private Ledger ahead() {

@@ -7,7 +7,6 @@ import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.ledger.ShardCommand;
 import io.crossvenue.core.order.FixOrigin;
 import io.crossvenue.core.order.Order;
-import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.router.archive.Archive;
 import io.crossvenue.router.call.Timing;
@@ -108,14 +107,8 @@ public final class EntryDeadline {
     }
 
     /** A submit that says that it was decided before a loss may have made a lost order which no venue has named. */
-    void requireNoLostRepeat(OrderKey key, Terms terms, Timing timing) {
+    void requireNoLostRepeat(Terms terms, Timing timing) {
         requireDateAfterLoss(terms, timing);
-        if (term.leader.ahead().history().mayBeDropped(key)) {
-            throw new Refusal(
-                    Kind.FORGOTTEN,
-                    "this id may have made one of the many orders that the cluster has lost, so it is not entered."
-                            + " If the order is new, send it under another id. If it is a repeat, stop it, and ask an operator to reconcile");
-        }
         long unnamedMicros = term.leader.ahead().history().unnamedThroughMicros();
         if (unnamedMicros != 0 && timing.fixed() && timing.date().earliestMicros() <= unnamedMicros) {
             throw new Refusal(
@@ -126,12 +119,12 @@ public final class EntryDeadline {
     }
 
     /** For a submit that another shard is about to enter, or to call too late. */
-    void requireNoLostOrder(OrderKey key, Terms terms, Timing timing) {
+    void requireNoLostOrder(Terms terms, Timing timing) {
         long deadline = terms.options().deadlineMicros();
         if (deadline != 0 && term.latestMicros() > deadline) {
             requireNoLoss(terms);
         }
-        requireNoLostRepeat(key, terms, timing);
+        requireNoLostRepeat(terms, timing);
     }
 
     /** While lost orders may be unnamed, only whoever has just made an id can say that its submit is new. */
@@ -144,7 +137,7 @@ public final class EntryDeadline {
         }
         String how = fix != null
                 ? "without PossDupFlag(43) or PossResend(97)"
-                : timing.mayRepeat() ? "under ids that the client makes for them" : "with a Crossvenue-Decided header";
+                : "under ids that the client makes for them, with the headers Crossvenue-Decided and 'Crossvenue-May-Repeat: false'";
         String wayOut = history.onlyWaiverLeavesDoubtSince(keptSinceMicros())
                 ? ". If no data folder was restored or replaced, an operator ends this with: crossvenue admin waive "
                         + history.restart().waived().get(0) + " --nothing-restored"

@@ -10,6 +10,9 @@ public interface ShardGrowth {
 
     Placement placement();
 
+    /** See {@link io.crossvenue.replication.peer.ShardBound#most}. */
+    int maxShards();
+
     /** Asks for a placement with so many shards, and does not say how it went. */
     void addShards(int total);
 

@@ -70,7 +70,12 @@ public record OrderSearch(OrderIds ids, String owner, OrderRef ref) {
         if (ref instanceof OrderRef.ByKey) {
             return mayBeLost();
         }
-        return number() > 0 ? new Refusal(RefusalCode.NOT_KEPT, mayBeLost().detail()) : unknown();
+        // Shard 0 also answers for the ids of shards that the cluster may have forgotten.
+        String id = ((OrderRef.ById) ref).orderId();
+        int shard = OrderIds.shardOfOrder(ids.cluster(), id);
+        return shard >= 0 && new OrderIds(ids.cluster(), shard).number(id) > 0
+                ? new Refusal(RefusalCode.NOT_KEPT, mayBeLost().detail())
+                : unknown();
     }
 
     public static Refusal mayBeLost() {

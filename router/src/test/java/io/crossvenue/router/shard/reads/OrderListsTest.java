@@ -68,7 +68,7 @@ class OrderListsTest implements OrderLists.Stored {
 
     @Test
     void aStreamIsNotToldTheEndOfAnOrderWhoseEarlierStatesItHasYetToHear() {
-        Call.Follow call = new Call.Follow("T0", 0, 0);
+        Call.Follow call = new Call.Follow("T0", 0, 0, 0);
 
         lists.follow(front.caller(call), call);
 
@@ -78,7 +78,7 @@ class OrderListsTest implements OrderLists.Stored {
 
     @Test
     void aLaterPageOfAnOpeningHasNoStoredOrderThatEndedBeforeIt() {
-        Call.Follow call = new Call.Follow("T0", 0, version(3));
+        Call.Follow call = new Call.Follow("T0", 0, version(3), 0);
 
         lists.follow(front.caller(call), call);
 
