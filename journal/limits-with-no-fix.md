@@ -17,6 +17,7 @@ Each argument gives two situations in which the routers see the same and should 
 | A request waited in a proxy, and its client sent no time | Its bytes, and when they reach the router, are those of a request that was just sent. Refusing every undated change would break all of 0.3.0's clients. | [`Crossvenue-Decided`](dating-changes.md), which the command line and the console send, and `enterBy`. FIX messages carry their time. |
 | A FIX engine's clock is set, and its request is held up or replayed | In one history the clock is 2 s ahead as the engine makes a mass cancel, which waits 2 s in the engine's queue or its link, and the clock is then set right. In the other the clock is always right, and the cancel is made 2 s later and sent at once. The bytes, their arrivals and the answer to every TestRequest are the same. Another sender's order from between must be spared in the first, and ended in the second. Only doubting every mass cancel, and every order after one, is safe in both. | One engine's own requests go by their numbers. A clock that stays set back is [read again](bugs/slow-link-passes-for-a-clock.md). An OrderID names one order for good. |
 | `maxShards` is untrue in every router's file | In one history the cluster never had a further shard. In the other it had, a restore forgot it, and the files were lowered or restored too. Disks and files are the same, and only a logon that the files rule out could tell. | [One current file is enough](the-file-bounds-the-shards.md), and Kalshi's lists show every shard. |
+| A restore of unmarked folders revives an order that had no child | In one history the stop was cancelled after the backup, and the backup was restored. In the other the power failed as the backup was taken, and the stop must work. No venue heard of either, and disks and clocks are the same. | [A backup carries a mark](bugs/restore-revives-a-cancelled-stop.md). Without it there is an alert, a gap, and past 30 s the wait for `admin reopen`. |
 | An order passes a limit that a bust has used up | Until the bust's report arrives, the shard sees the same with and without it. After a pick, that report goes to the contract's old shard, and its word must travel to the new one. Asking the old shard before each order would only move the race. | The old shard [turns the contract's kill switch on](bugs/position-on-two-shards.md), and looks ten times a second. |
 | A pull misses a venue that was added while its router was away | That router's disk and file are the same whether or not one was added. A pull is for times with no majority, so no peer need be there to say. It could not log on there anyway, unless its file has the venue, and then it pulls there too. | The report lists each venue that was pulled, and the runbook says to check. |
 | New orders trade after a pull whose router has died | If the shard had no child, or was cancelling each itself, the others see the same with and without the pull. | [Older orders wait](possible-pulls.md). Any other pulled child stops the shard, and so does the router's return. |

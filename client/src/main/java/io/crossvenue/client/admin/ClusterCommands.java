@@ -166,7 +166,7 @@ final class ClusterCommands {
             }
             return nothingRestored
                     ? " This covers only the last start. If possible repeats are still refused, and no earlier start was a restore, run this again with --never-restored."
-                    : " Until then, orders that may repeat a forgotten one are refused. If no data folder was restored or replaced, run this again with --nothing-restored.";
+                    : " Until then, orders that may repeat a forgotten one are refused, and earlier orders that may use it send no child. If no data folder was restored or replaced, run this again with --nothing-restored.";
         }
     }
 

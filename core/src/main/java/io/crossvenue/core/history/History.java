@@ -84,7 +84,7 @@ public interface History {
 
     OutageState outages();
 
-    /** Whether the order may send nothing yet: the shard is closed or {@link OutageState#held}, or a venue that it could have used is awaited. */
+    /** Whether the order may send nothing yet: the shard is closed or {@link OutageState#held}, or a restore may have hidden a child of it at a venue that has not listed. */
     boolean holds(Order order);
 
     /** An order's stop stands for the cancels of all its children. */

@@ -219,19 +219,18 @@ public final class HistoryIntegrity implements History {
 
     @Override
     public boolean holds(Order order) {
-        if (outages.held()) {
-            return true;
-        }
-        if (order.number() > restart.ordersThrough()
-                || (!restart.closed() && restart.unchecked().isEmpty())) {
-            return false;
-        }
-        Contract contract = ledger.desk().contract(order.key().contract());
-        return restart.closed() || restart.awaited().stream().anyMatch(venue -> mayUse(order, contract, venue));
+        return outages.held()
+                || (order.number() <= restart.ordersThrough() && (restart.closed() || mayHaveLostChildren(order)));
     }
 
-    private static boolean mayUse(Order order, @Nullable Contract contract, String venue) {
-        return order.terms().options().allows(venue) && (contract == null || contract.on(venue) != null);
+    /** Its budget would not count such a child, and its next one would get the same id. A listing may have been lost too. */
+    private boolean mayHaveLostChildren(Order order) {
+        long doubtMicros = unnamedThroughMicros();
+        if (doubtMicros == 0 || (doubtMicros < restart.atMicros() && doubtMicros < order.createdAtMicros())) {
+            return false;
+        }
+        return unnamedMicros >= Math.min(doubtMicros, order.createdAtMicros())
+                || restart.unchecked().stream().anyMatch(order.terms().options()::allows);
     }
 
     @Override

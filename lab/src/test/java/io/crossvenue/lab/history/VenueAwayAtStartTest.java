@@ -70,13 +70,17 @@ class VenueAwayAtStartTest {
         waive(false);
         waive(false);
 
-        routers.await(() -> order(anywhere).status() == Status.FILLED);
         routers.await(() -> order(birchOnly).status() == Status.FILLED);
         assertThat(tradeAnew().filled()).isEqualTo(7_00);
+        assertThat(order(anywhere).filled()).as("it may have a forgotten child at alder").isZero();
         assertThat(health().uncheckedVenues()).isEmpty();
         assertThat(health().alerts()).extracting(Note::by).containsExactly("ops", "alder", "alder", "router");
         assertThat(health().alerts().subList(1, 3))
                 .allMatch(alert -> alert.text().startsWith("alder takes no logon"));
+
+        waive(true);
+
+        routers.await(() -> order(anywhere).status() == Status.FILLED);
     }
 
     @ParameterizedTest

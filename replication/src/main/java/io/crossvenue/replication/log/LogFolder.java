@@ -19,6 +19,9 @@ import java.util.regex.Pattern;
  * segments, and one other worker does all the rest.
  */
 public final class LogFolder {
+    /** An operator's word that the folder is from a backup. Nothing else can tell that from one that lost power. */
+    public static final String RESTORED = "restored";
+
     private static final String SNAPSHOT = "snapshot";
     private static final String SPARE = "spare";
     private static final Pattern SEGMENT = Pattern.compile("0[0-9]{17}\\.log");
@@ -77,7 +80,14 @@ public final class LogFolder {
         damaged = false;
         snapshot = stored.copy().snapshot().position();
         snapshotBytes = stored.copy().snapshot().state().length;
-        return stored;
+        return stored.condition() == StoredLog.Condition.INTACT && disk.exists(path.resolve(RESTORED))
+                ? new StoredLog(stored.copy(), stored.serial(), StoredLog.Condition.DAMAGED)
+                : stored;
+    }
+
+    /** Until a recovery has installed a log here, this one counts as a log that has lost its end. */
+    public static void markRestored(Disk disk, Path shardFolder) {
+        WholeFiles.replace(disk, shardFolder.resolve("raft"), RESTORED, new byte[0]);
     }
 
     /** What the folder holds now, for a peer. The log may be in use. */
@@ -122,6 +132,10 @@ public final class LogFolder {
             write(copy.snapshot());
         }
         deleteCoveredSegments();
+        if (disk.exists(path.resolve(RESTORED))) {
+            disk.delete(path.resolve(RESTORED));
+            syncNames();
+        }
         return serial;
     }
 

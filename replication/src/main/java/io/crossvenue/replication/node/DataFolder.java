@@ -1,5 +1,6 @@
 package io.crossvenue.replication.node;
 
+import io.crossvenue.replication.log.LogFolder;
 import io.crossvenue.platform.Address;
 import io.crossvenue.platform.Disk;
 import io.crossvenue.replication.Membership;
@@ -62,6 +63,19 @@ final class DataFolder implements AutoCloseable {
         return contents.matches() && passesItsCheck(contents)
                 ? listed.replicasIn(contents.group("place"))
                 : OptionalInt.empty();
+    }
+
+    /** Hands the mark of a backup on to the shards, each of which drops it once it has recovered. */
+    void passOnRestoredMark() {
+        Path mark = path.resolve(LogFolder.RESTORED);
+        if (disk.exists(mark)) {
+            LOG.warn("{} is marked as restored, so its logs count as old", path);
+            disk.list(path).stream()
+                    .filter(name -> name.startsWith("shard-"))
+                    .forEach(name -> LogFolder.markRestored(disk, path.resolve(name)));
+            disk.delete(mark);
+            disk.syncFolder(path);
+        }
     }
 
     boolean holdsData() {

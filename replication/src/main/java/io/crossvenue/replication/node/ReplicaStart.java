@@ -310,7 +310,7 @@ final class ReplicaStart {
             return "its folder is empty";
         } else if (found.stored.condition() == StoredLog.Condition.DAMAGED) {
             group.count(ReplicationEvent.LOG_DAMAGED);
-            return "its files are damaged";
+            return "its files are damaged, or are marked as restored";
         } else if (found.testimony == null) {
             return "this is its first start since the machine's";
         }

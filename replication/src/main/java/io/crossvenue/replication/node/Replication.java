@@ -109,6 +109,7 @@ public final class Replication implements AutoCloseable {
             host.disk().syncTree(dataDir, AUDIT_FOLDER);
             folder.readPlacement().ifPresent(port.placement()::set);
             port.shardBound().requireCoversPlacement();
+            folder.passOnRestoredMark();
             folder.openIdentity(portLoop.wallMicros(), this::write)
                     .ifPresentOrElse(
                             this::identify,
