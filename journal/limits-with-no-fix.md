@@ -13,7 +13,7 @@ Each argument gives two situations in which the routers see the same and should 
 | A lost adjustment returns after its position has been adjusted again | In one history the later adjustment is the lost one, entered again from memory. In the other it is a new trade. The desk is the same in both, and only the operator knows. | It takes a false vouch. [No adjustment is saved](bugs/w13-repair-and-freed-names.md) before every shard has been compared, and the repair raises an alert. |
 | `--nothing-restored` covers a restore that lost power before the shard had a leader | The log is then the backup's, just as if the restore had been followed by one slow start. The statement is false of that start. | [The manual](../docs/lost-history.md#the-wait-after-a-start) says when a start is over. |
 | Retired routers are restored from before the cluster grew, and reach none of the added ones | Their disks, files and peers are those of a cluster that never grew and only lost power, which must start with no operator. They now [wait for an operator](long-outages.md), as `RestoredRetiredRoutersTest` shows. | [A changed password](bugs/retired-routers-with-an-old-file.md) keeps them from every venue. Without one, the venues show the loss, and the kill switch goes on. |
-| The added routers were frozen during that restore, and commit before they hear of it | They hear the same from a retired router that is off as from one whose answer is on its way, and must trade in the first case. After a freeze of over 30 s, they now trade nothing. | They ask five times a second, and [both sides stop](bugs/two-histories-meet-too-late.md) at the first answer. |
+| The added routers are cut off from the restored ones, which are reopened | They hear the same from a retired router that is off as from one beyond a partition, and must trade in the first case. [A freeze is no longer such a case](bugs/frozen-added-routers-go-on.md). | It takes an operator's false word, and an unchanged password. [Both sides stop](bugs/two-histories-meet-too-late.md) at the first answer. |
 | A request waited in a proxy, and its client sent no time | Its bytes, and when they reach the router, are those of a request that was just sent. Refusing every undated change would break all of 0.3.0's clients. | [`Crossvenue-Decided`](dating-changes.md), which the command line and the console send, and `enterBy`. FIX messages carry their time. |
 | A FIX engine's clock is set, and its request is held up or replayed | In one history the clock is 2 s ahead as the engine makes a mass cancel, which waits 2 s in the engine's queue or its link, and the clock is then set right. In the other the clock is always right, and the cancel is made 2 s later and sent at once. The bytes, their arrivals and the answer to every TestRequest are the same. Another sender's order from between must be spared in the first, and ended in the second. Only doubting every mass cancel, and every order after one, is safe in both. | One engine's own requests go by their numbers. A clock that stays set back is [read again](bugs/slow-link-passes-for-a-clock.md). An OrderID names one order for good. |
 | `maxShards` is untrue in every router's file | In one history the cluster never had a further shard. In the other it had, a restore forgot it, and the files were lowered or restored too. Disks and files are the same, and only a logon that the files rule out could tell. | [One current file is enough](the-file-bounds-the-shards.md), and Kalshi's lists show every shard. |

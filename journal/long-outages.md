@@ -39,6 +39,6 @@ Those two classes are what stops the desk then, as three tests in `CancelByHandT
 ## What is left
 
 - A restore of backups that are under 30 s old is a short outage. Only the venues' lists can show it.
-- A cluster of one router never waits, so its WebSockets hear of no loss that no venue saw.
+- A cluster of one router never waits, so its WebSockets heard of no loss that no venue saw, [until 0.7.1](unknown-means-lost.md).
 - A pull that is interrupted, and whose router then restarts, leaves no kill. Its orders still end if their children were cancelled.
-- Added routers that are frozen for under 30 s, while retired ones are restored and reopened, can trade for a moment before they hear of those.
+- Added routers that are frozen for under 30 s, while retired ones are restored and reopened, could trade for a moment before they heard of those, [until 0.7.1](bugs/frozen-added-routers-go-on.md).

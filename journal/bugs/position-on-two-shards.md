@@ -21,6 +21,8 @@ At first the lift was not checked, and the old shard only turned the switch on a
 | Other option | Why not |
 |---|---|
 | Ask only about contracts that a pick has moved | Only the old shard knows all of those. Forks are rare, and a lift with a shard away was already answered with an error. |
+| Delete `UncountedPositions`, now that the lift is checked | A bust that follows the lift would then leave size that no limit counts, for good and with no alert. `aLaterBustOnTheOldShardTurnsAMovedContractsSwitchOnAgain` shows that case. |
+| Keep a moved contract closed for good, and list it under a new name | If both shards traded it, one's positions must still be moved by adjustments, and a later bust there is as uncounted. |
 | Keep the contract on the dropped copy's shard | Both shards may have traded it. |
 | Send the position to the contract's new shard | Not built. Positions never move between shards, and its orders' later busts would have to follow it. |
 

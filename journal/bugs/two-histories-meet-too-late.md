@@ -13,7 +13,7 @@ Such an unlisted router with a disk from before a restore now waits for an opera
 
 **What stays, and why.** Added routers that were frozen or cut off, and so did not start afresh, can trade until their next notice is answered, which takes up to 200 ms.
 They must trade while retired routers are silent, since those are normally off. So to them a restore is unknown until an answer arrives, and asking before each entry would not help: an answer can always be late.
-That is [the second cluster](retired-routers-with-an-old-file.md), seen from the other side. `TwoHistoriesTest.addedRoutersThatWereFrozenDuringARestoreCommitNothingAfterIt` is expected to fail.
+That is [the second cluster](retired-routers-with-an-old-file.md), seen from the other side. For a freeze, this argument [proved wrong](frozen-added-routers-go-on.md).
 
 **Not a bug.** With only one added router up, the restored ones lead. That router cannot trade, and it keeps its folder. Both sides stop when the others return, and either can then be kept whole:
 `TwoHistoriesTest.oneAddedRouterThatWentOnKeepsItsHistoryUntilTheOthersAreBack`. Stopping sooner would let any one old disk stop a cluster that was rightly restored.

@@ -63,4 +63,12 @@ public interface Replica {
 
     /** The {@linkplain ShardPlacement#epoch epoch} by whose routers it counts. */
     long epoch();
+
+    /**
+     * Whether restored routers may have gone on with this shard while this process stood still. Its leader should propose nothing
+     * meanwhile. It ends within about a second, or the replica stops.
+     */
+    default boolean mayHaveRivals() {
+        return false;
+    }
 }

@@ -1,6 +1,5 @@
 package io.crossvenue.core.history;
 
-import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Kill;

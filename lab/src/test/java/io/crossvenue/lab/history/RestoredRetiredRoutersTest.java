@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.desk.Finality;
+import io.crossvenue.platform.LinkQuality;
 import io.crossvenue.replication.Membership;
 import io.crossvenue.replication.Placement;
 import io.crossvenue.replication.placement.PlacementPlanner;
@@ -20,6 +21,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Three founders are replaced by three added routers, and are then restored from before that. Replication cannot tell this from
@@ -84,8 +87,12 @@ class RestoredRetiredRoutersTest {
         assertThat(routers.childrenAtVenue()).isZero();
     }
 
-    @Test
-    void norDoTheyIfTheyWereFrozenOnlyBriefly() {
+    /** The retired routers may be further away than the venue. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 50, 150})
+    void norDoTheyIfTheyWereFrozenOnlyBriefly(int oneWayMillis) {
+        added.forEach(node -> founders.forEach(
+                founder -> node.machine.setQualityTo(founder.machine, LinkQuality.ofMillis(oneWayMillis, 0))));
         added.forEach(node -> node.host.pause());
         founders.forEach(Routers.Node::start);
         routers.reopen();
@@ -97,6 +104,7 @@ class RestoredRetiredRoutersTest {
         routers.await(() -> submits.stream().allMatch(CompletableFuture::isDone));
         routers.runFor(5_000);
         assertThat(routers.childrenAtVenue()).isZero();
+        assertThat(submits).allMatch(CompletableFuture::isCompletedExceptionally);
     }
 
     private CompletableFuture<?> submitAt(Routers.Node node) {

@@ -72,7 +72,9 @@ class VenueAwayAtStartTest {
 
         routers.await(() -> order(birchOnly).status() == Status.FILLED);
         assertThat(tradeAnew().filled()).isEqualTo(7_00);
-        assertThat(order(anywhere).filled()).as("it may have a forgotten child at alder").isZero();
+        assertThat(order(anywhere).filled())
+                .as("it may have a forgotten child at alder")
+                .isZero();
         assertThat(health().uncheckedVenues()).isEmpty();
         assertThat(health().alerts()).extracting(Note::by).containsExactly("ops", "alder", "alder", "router");
         assertThat(health().alerts().subList(1, 3))

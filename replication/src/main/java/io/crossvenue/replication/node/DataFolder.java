@@ -1,10 +1,10 @@
 package io.crossvenue.replication.node;
 
-import io.crossvenue.replication.log.LogFolder;
 import io.crossvenue.platform.Address;
 import io.crossvenue.platform.Disk;
 import io.crossvenue.replication.Membership;
 import io.crossvenue.replication.Placement;
+import io.crossvenue.replication.log.LogFolder;
 import io.crossvenue.replication.log.WholeFiles;
 import io.crossvenue.replication.peer.Identity;
 import io.crossvenue.replication.placement.PlacementFormat;

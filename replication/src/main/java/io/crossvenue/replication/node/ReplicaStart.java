@@ -127,7 +127,7 @@ final class ReplicaStart {
             bequeathFolder();
             return;
         }
-        Optional<String> obstacle = port.isAskingEarlierRouters()
+        Optional<String> obstacle = port.isAskingEarlierRouters(group.loop().nowNs())
                 ? Optional.of("word of whether the earlier routers were restored")
                 : rivals.waitingFor(group.shard());
         if (obstacle.isPresent()) {

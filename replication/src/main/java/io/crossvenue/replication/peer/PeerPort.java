@@ -42,7 +42,7 @@ public final class PeerPort implements Peers {
     private Consumer<Link> onPresenceOpened = link -> {};
     private BiConsumer<Integer, byte[]> onPresenceFrame = (router, frame) -> {};
     private BiConsumer<Integer, byte[]> onNoticeAnswered = (router, frame) -> {};
-    private volatile boolean isAskingEarlierRouters;
+    private volatile @Nullable PlacementNotices notices;
 
     /** @param onNews told, on any thread, what to store: an identity that peers have told, or news of a replacement */
     public PeerPort(Host host, Loop portLoop, Network network, Membership membership, Consumer<Identity> onNews) {
@@ -50,7 +50,6 @@ public final class PeerPort implements Peers {
         this.network = network;
         this.membership = membership;
         this.portLoop = portLoop;
-        this.isAskingEarlierRouters = membership.self() >= membership.founders();
         this.placement = new CurrentPlacement(membership.firstPlacement());
         this.shardBound = new ShardBound(membership, placement);
         this.directory = new Directory(host, portLoop, membership, placement, onNews);
@@ -70,10 +69,11 @@ public final class PeerPort implements Peers {
         HandshakeAcceptor acceptor = new HandshakeAcceptor(host, portLoop, directory, services);
         network.listen(portLoop, directory.addressOf(membership.self()), acceptor::accept);
         portLoop.execute(() -> keepLinked(this::present, PRESENCE, portLoop, router -> new Presence(0)));
-        if (isAskingEarlierRouters) {
-            PlacementNotices notices = new PlacementNotices(
+        if (membership.self() >= membership.founders()) {
+            PlacementNotices own = new PlacementNotices(
                     host, portLoop, network, membership, directory, placement, onPresenceOpened, onNoticeAnswered);
-            portLoop.execute(() -> notices.start(() -> isAskingEarlierRouters = false));
+            notices = own;
+            portLoop.execute(own::start);
         }
     }
 
@@ -96,8 +96,18 @@ public final class PeerPort implements Peers {
     }
 
     /** Whether this added router has yet to find out if the earlier ones were restored. Any thread may call it. */
-    public boolean isAskingEarlierRouters() {
-        return isAskingEarlierRouters;
+    public boolean isAskingEarlierRouters(long nowNs) {
+        PlacementNotices own = notices;
+        return own != null && own.isAsking(nowNs);
+    }
+
+    /** Whether these replicas could commit with no founder, as a restore of the founders would leave them. */
+    public boolean needNoFounder(List<Integer> replicas) {
+        return 2
+                        * replicas.stream()
+                                .filter(router -> router >= membership.founders())
+                                .count()
+                > replicas.size();
     }
 
     /** The router has said which placement it has. */

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,9 @@ public final class PlacementNotices {
 
     private static final long FIRST_ANSWER_NS = TimeUnit.SECONDS.toNanos(2);
 
+    /** After a longer silence, restored routers may have stopped listening and begun to trade. */
+    private static final long SILENCE_MAX_NS = AWAITED_NS - EVERY_NS;
+
     private final Host host;
     private final Loop loop;
     private final Network network;
@@ -37,7 +41,12 @@ public final class PlacementNotices {
     private final Consumer<Link> tell;
     private final BiConsumer<Integer, byte[]> onAnswer;
     private final Set<Integer> unanswered = new HashSet<>();
-    private Runnable onAsked = () -> {};
+
+    /** Rises with each {@link #ask}, so that no earlier notice counts as its answer. */
+    private int round;
+
+    private volatile boolean asking = true;
+    private volatile long sentNs;
 
     /** @param tell sends the placement */
     PlacementNotices(
@@ -59,33 +68,53 @@ public final class PlacementNotices {
         this.onAnswer = onAnswer;
     }
 
-    /** Call it on an added router's loop. The task runs once the first notices have been answered, or have failed. */
-    void start(Runnable whenAsked) {
-        onAsked = whenAsked;
-        loop.schedule(FIRST_ANSWER_NS, whenAsked);
-        send();
-        if (unanswered.isEmpty()) {
-            whenAsked.run();
+    /** Call it on an added router's loop. */
+    void start() {
+        ask(FIRST_ANSWER_NS);
+    }
+
+    /** Whether notices have yet to be answered, or to fail, since the process began or last stood still. Any thread may call it. */
+    boolean isAsking(long nowNs) {
+        return nowNs - sentNs > SILENCE_MAX_NS || asking;
+    }
+
+    /** It asks even those that have dialled in, whose links may be dead by now. */
+    private void ask(long patienceNs) {
+        int own = ++round;
+        asking = true;
+        unanswered.clear();
+        loop.schedule(patienceNs, () -> asking &= round != own);
+        send(router -> true);
+        asking = !unanswered.isEmpty();
+    }
+
+    private void sendAgain() {
+        if (loop.nowNs() - sentNs > SILENCE_MAX_NS) {
+            ask(AWAITED_NS);
+        } else {
+            send(router -> !directory.hasDialledIn(router));
         }
     }
 
     /** An attempt that hangs, at a machine that is still off, does not hold up the next. */
-    private void send() {
+    private void send(IntPredicate wanted) {
         int self = membership.self();
         Placement now = placement.get();
         for (int router = 0; router < self && self < now.routers().size(); router++) {
-            if (!directory.hasDialledIn(router)) {
+            if (wanted.test(router)) {
                 FramedLink link = new FramedLink(host, loop, directory, FramedLink.PIECE_BYTES, new Sender(router));
                 link.dials(router);
                 unanswered.add(router);
                 network.connect(loop, directory.addressOf(router), link);
             }
         }
-        loop.schedule(EVERY_NS, this::send);
+        sentNs = loop.nowNs();
+        loop.schedule(EVERY_NS, this::sendAgain);
     }
 
     private final class Sender implements Link.Handler {
         private final int router;
+        private final int ownRound = round;
         private @Nullable Link link;
         private boolean told;
 
@@ -114,8 +143,8 @@ public final class PlacementNotices {
 
         @Override
         public void closed() {
-            if (unanswered.remove(router) && unanswered.isEmpty()) {
-                onAsked.run();
+            if (ownRound == round && unanswered.remove(router) && unanswered.isEmpty()) {
+                asking = false;
             }
         }
     }

@@ -55,7 +55,7 @@ public final class Rivals {
     }
 
     /** Any thread may call it. */
-    boolean any() {
+    public boolean any() {
         return !found.all.isEmpty();
     }
 

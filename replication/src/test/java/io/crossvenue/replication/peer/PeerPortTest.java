@@ -158,7 +158,7 @@ class PeerPortTest {
         ByteBuffer.wrap(hello).putInt(Integer.BYTES, 1);
 
         assertThatThrownBy(() -> Hello.decode(hello))
-                .hasMessage("it speaks peer protocol 8, not 1: routers of different releases do not link");
+                .hasMessage("it speaks peer protocol 9, not 1: routers of different releases do not link");
         assertThat(LinkFailure.after(HelloReply.refused("it speaks peer protocol 1, not 2"))
                         .kind())
                 .isEqualTo(LinkFailure.Kind.OTHER_RELEASE);
