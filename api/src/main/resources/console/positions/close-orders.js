@@ -25,9 +25,10 @@ export async function limitsOf(trader) {
 
 /**
  * Sends immediate reduce-only orders, and says what they closed. So does a failure. Two sides take turns, since either may stop
- * short, and the other then goes only as far as leaves the net position that was meant.
+ * short, and the other then goes only as far as leaves the net position that was meant. Each of their orders names one of its side's
+ * `parts`, since no other close may pass the net position.
  * @param {string} contract
- * @param {{side: string, size: number, sizeMin: number, limit: string}[]} sides
+ * @param {{side: string, size: number, sizeMin: number, limit: string, parts?: Map<string, number>}[]} sides
  * @param {{sizeMax: number, holder: Holder, onRepeat: () => void}} options
  */
 export async function sendCloses(contract, sides, { sizeMax, holder, onRepeat }) {
@@ -48,16 +49,21 @@ export async function sendCloses(contract, sides, { sizeMax, holder, onRepeat })
       if (!next?.left || next.stopped) break;
       const most = next.left - (other?.left ?? 0) + (other?.stopped ? 0 : Math.max(turn, next.sizeMin));
       if (!most) break;
-      const size = Math.min(next.left, most, sizeMax);
+      const [venue, held] = [...(next.parts ?? [])][0] ?? ["", Infinity];
+      const size = Math.min(next.left, most, sizeMax, Math.ceil(held));
       const enterBy = new Date(routers.now() + ENTER_WITHIN_MS).toISOString();
       const order = { clientOrderId: newId(), contract, side: next.side, size, limit: next.limit, timeInForce: "ioc", reduceOnly: true, enterBy };
       if (holder.account) Object.assign(order, { account: holder.account });
+      if (venue) Object.assign(order, { venues: [venue] });
       const ended = await untilEnded(order, sum(legs.map(({ left }) => left)) - size, holder, onRepeat);
       next.filled = sum([next.filled, ended.filled]);
       next.dollars += ended.filled * Number(ended.averageNetPrice);
       next.left -= Math.ceil(ended.filled);
-      next.stopped = ended.filled < size;
-      next.why = next.stopped ? standing(ended) : "";
+      const short = ended.filled < size;
+      if (short || ended.filled >= held) next.parts?.delete(venue);
+      else next.parts?.set(venue, sum([held, -ended.filled]));
+      next.stopped = next.parts ? !next.parts.size : short;
+      if (short) next.why = standing(ended);
     }
   } catch (error) {
     if (closed() && error instanceof Error) error.message = `${report()} The next order: ${error.message}`;

@@ -54,6 +54,14 @@ export class CloseSide {
     return sum(this.#taken().map(({ size }) => size));
   }
 
+  /** That size on each venue, the best price first. */
+  get wouldCloseOn() {
+    /** @type {Map<string, number>} */
+    const parts = new Map();
+    for (const { venue, size } of this.#taken()) if (size) parts.set(venue, sum([parts.get(venue) ?? 0, size]));
+    return parts;
+  }
+
   /** Whether the limit reaches further than this past the market. @param {number} distance */
   reachesPast(distance) {
     return this.#market !== null && this.sign * (micros(this.limit) - micros(this.#market)) > micros(String(distance));
@@ -95,7 +103,7 @@ export class CloseSide {
       .map(({ venue, size, own, netPrice }) => {
         const taken = Math.min(size - own, left.get(venue) ?? 0);
         left.set(venue, (left.get(venue) ?? 0) - taken);
-        return { size: taken, netPrice };
+        return { venue, size: taken, netPrice };
       });
   }
 }

@@ -103,9 +103,9 @@ export function askToClose(position, onSent, holder) {
       }
       warned = false;
       // Of two sides, each goes only as far as the warning has allowed for.
-      const orders = asked.map(({ side, sizeMin, wouldClose }, at) => {
+      const orders = asked.map(({ side, sizeMin, wouldClose, wouldCloseOn }, at) => {
         const { size, limit } = shown[at];
-        return { side, size: asked.length > 1 ? Math.min(size, wouldClose) : size, sizeMin, limit };
+        return asked.length > 1 ? { side, size: Math.min(size, wouldClose), sizeMin, limit, parts: wouldCloseOn } : { side, size, sizeMin, limit };
       });
       // Another tab's close is not among this one's doubts.
       const others = asked.some(({ open }) => open > 0) ? " Other orders were open, and that leaves out what they trade." : "";

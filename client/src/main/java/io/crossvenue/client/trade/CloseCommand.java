@@ -1,6 +1,7 @@
 package io.crossvenue.client.trade;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.crossvenue.client.ApiClient;
 import io.crossvenue.core.Refusal;
 import java.io.IOException;
@@ -94,7 +95,7 @@ public final class CloseCommand extends OrderCommands.Waiting {
         }
     }
 
-    private static boolean areOpposite(Map<String, BigDecimal> parts) {
+    static boolean areOpposite(Map<String, BigDecimal> parts) {
         return parts.values().stream().map(BigDecimal::signum).distinct().count() > 1;
     }
 
@@ -122,8 +123,9 @@ public final class CloseCommand extends OrderCommands.Waiting {
         }
 
         @Override
-        public JsonNode submit(boolean buys, long size, String price) throws IOException, InterruptedException {
-            JsonNode order = body().put("clientOrderId", OrderCommands.freshId())
+        public JsonNode submit(boolean buys, long size, String price, @Nullable String venue)
+                throws IOException, InterruptedException {
+            ObjectNode order = body().put("clientOrderId", OrderCommands.freshId())
                     .put("contract", contract)
                     .put("side", buys ? "buy" : "sell")
                     .put("size", size)
@@ -132,6 +134,9 @@ public final class CloseCommand extends OrderCommands.Waiting {
                     .put("reduceOnly", true)
                     .put("account", account)
                     .put("enterBy", api.now().plus(OrderCommands.ENTER_WITHIN).toString());
+            if (venue != null) {
+                order.putArray("venues").add(venue);
+            }
             String path =
                     trader == null ? OrderCommands.ORDERS : "/v1/admin/traders/" + ApiClient.escape(trader) + "/orders";
             return api.call("POST", path, order);

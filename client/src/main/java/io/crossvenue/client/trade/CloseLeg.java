@@ -10,14 +10,16 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Closes a position's parts on one side. All its orders have the first one's price, or together they could go further than the
- * limit on distance allows.
+ * limit on distance allows. Beside opposite parts, each order names one venue, since no other close may pass the net position.
  */
 final class CloseLeg {
     /** How many prices it tries while the market moves away between its look at the book and its order. */
@@ -26,6 +28,10 @@ final class CloseLeg {
     private final Orders orders;
     private final boolean buys;
     private final Set<String> venues;
+
+    /** Beside opposite parts: what is left on each venue that has not failed to close. Otherwise empty. */
+    private final NavigableMap<String, Long> named = new TreeMap<>();
+
     private final BoldestLimit boldest;
     private final long sizeMin;
     private @Nullable String price;
@@ -36,7 +42,8 @@ final class CloseLeg {
     interface Orders {
         JsonNode book() throws IOException, InterruptedException;
 
-        JsonNode submit(boolean buys, long size, String price) throws IOException, InterruptedException;
+        JsonNode submit(boolean buys, long size, String price, @Nullable String venue)
+                throws IOException, InterruptedException;
 
         BigDecimal filled(JsonNode saved) throws InterruptedException;
 
@@ -53,6 +60,10 @@ final class CloseLeg {
                 .filter(part -> buys == (part.getValue().signum() < 0))
                 .map(Map.Entry::getKey)
                 .collect(Collectors.toSet());
+        if (CloseCommand.areOpposite(parts)) {
+            venues.forEach(venue -> named.put(
+                    venue, whole(parts.getOrDefault(venue, BigDecimal.ZERO).abs())));
+        }
         left = whole(venues.stream().map(parts::get).map(BigDecimal::abs).reduce(BigDecimal.ZERO, BigDecimal::add));
         long allowed = limits.get("orderSize").longValue();
         sizeMax = Math.min(allowed == 0 ? left : allowed, Sizes.whole(Terms.SIZE_MAX));
@@ -83,10 +94,12 @@ final class CloseLeg {
 
     /** Sends one order. If a position limit refuses it, the next is half as large. */
     void trade(long most) throws IOException, InterruptedException {
-        long size = Math.min(most, sizeMax);
+        Map.Entry<String, Long> part = named.firstEntry();
+        String venue = part == null ? null : part.getKey();
+        long size = Math.min(Math.min(most, sizeMax), part == null ? most : part.getValue());
         JsonNode saved;
         try {
-            saved = price == null ? submitAtMarket(size) : orders.submit(buys, size, price);
+            saved = price == null ? submitAtMarket(size, venue) : orders.submit(buys, size, price, venue);
         } catch (Refused refused) {
             sizeMax = size / 2;
             if (sizeMax == 0
@@ -101,16 +114,22 @@ final class CloseLeg {
         }
         long filled = whole(orders.filled(saved));
         left -= filled;
-        stopped = filled < size;
+        if (venue == null) {
+            stopped = filled < size;
+        } else {
+            named.computeIfPresent(venue, (same, held) -> filled < size || held <= filled ? null : held - filled);
+            stopped = named.isEmpty();
+        }
         price = saved.path("limit").asText();
     }
 
     /** Null if there is no price. */
-    private @Nullable JsonNode submitAtMarket(long size) throws IOException, InterruptedException {
+    private @Nullable JsonNode submitAtMarket(long size, @Nullable String venue)
+            throws IOException, InterruptedException {
         Optional<String> limit = boldest.in(orders.book());
         for (int tried = 1; limit.isPresent(); tried++) {
             try {
-                return orders.submit(buys, size, limit.get());
+                return orders.submit(buys, size, limit.get(), venue);
             } catch (IllegalStateException refused) {
                 Optional<String> next = boldest.in(orders.book());
                 if (next.equals(limit) || tried == PRICES_MAX) {

@@ -95,6 +95,11 @@ public record Terms(
         return timeInForce == TimeInForce.IOC;
     }
 
+    /** Whether it asks to close one venue's part of a position, even where opposite parts make the net position smaller. */
+    public boolean closesOnePart() {
+        return options.reduceOnly() && immediate() && options.venues().size() == 1;
+    }
+
     public boolean expiredAt(long wallMicros) {
         return expireAtMicros != 0 && wallMicros >= expireAtMicros;
     }

@@ -28,6 +28,7 @@ import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -147,24 +148,97 @@ class ClosingTest {
         assertThat(sizesOut(close)).containsExactly(60_00L);
     }
 
-    @Test
-    void anOrdinaryOrderGoesElsewhereIfTheClosesCancelIsNotAnswered() {
+    @ParameterizedTest
+    @CsvSource({"50, B", "0, ''"})
+    void ifTheClosesCancelIsNotAnsweredAnOrdinaryOrderGoesElsewhereWithWhatTheCloseLeaves(long heldOnB, String venue) {
         restingCloseOf60();
+        if (heldOnB > 0) {
+            hold("second", "B", heldOnB);
+        }
         shard.b.shows(true, 3_500, 500);
 
         long later = shard.submit(sell(50, 3_000, TimeInForce.IOC, false));
         shard.waitMillis(1_200);
 
-        assertThat(shard.order(later).children()).extracting(Child::venue).containsExactly("B");
+        assertThat(shard.order(later).children().stream().map(Child::venue).collect(Collectors.joining()))
+                .isEqualTo(venue);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"A", "B"})
+    void theLedgerRefusesAnOrdinaryChildThatCouldTakeAClosesPosition(String venue) {
+        restingCloseOf60();
+        long later = shard.submit(sell(60, 7_000, TimeInForce.GTC, false));
+
+        assertThatThrownBy(() -> shard.leader.propose(new Command.Route(later, resting(venue, 60))))
+                .hasMessageContaining("a close could then pass flat");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3000, IOC", "7000, GTC"})
+    void aCloseStopsAtTheNetPosition(int limit, TimeInForce timeInForce) {
+        hold("first", "A", 100);
+        hold("second", "B", -70);
+        shard.a.shows(true, 4_000, 500);
+        Terms terms = sell(100, limit, timeInForce, true);
+
+        long close = shard.submit(terms);
+        shard.waitMillis(5);
+        assertThat(sizesOut(close)).containsExactly(30_00L);
+        shard.a.reports(ChildState.FILLED, 30, new Execution("e1", Math.max(4_000, limit), 30_00, 0));
+        shard.waitMillis(5);
+
+        assertThat(shard.order(close).stop()).isEqualTo(Stop.NOTHING_TO_CLOSE);
+        assertThatThrownBy(() -> shard.submit(terms)).hasMessageContaining("T is not long of C on all venues together");
     }
 
     @Test
-    void theLedgerRefusesAnOrdinaryChildThatCouldTakeAClosesPosition() {
-        Intent resting = shard.order(restingCloseOf60()).children().get(0).intent();
-        long later = shard.submit(onlyOnA(sell(60, 7_000, TimeInForce.GTC, false)));
+    void theLedgerRefusesAClosesChildPastTheNetPosition() {
+        hold("second", "B", -40);
+        long close = restingCloseOf60();
 
-        assertThatThrownBy(() -> shard.leader.propose(new Command.Route(later, resting)))
-                .hasMessageContaining("a close could then pass zero");
+        assertThatThrownBy(() -> shard.leader.propose(new Command.Route(close, resting("A", 1))))
+                .hasMessageContaining("past flat");
+    }
+
+    @Test
+    void onlyAnImmediateOrderForOneVenueClosesItsPartBeyondTheNet() {
+        hold("first", "A", 100);
+        hold("second", "B", -100);
+        shard.a.shows(true, 4_000, 500);
+
+        assertThatThrownBy(() -> shard.submit(onlyOnA(sell(100, 3_000, TimeInForce.GTC, true))))
+                .hasMessageContaining("send an ioc order that names only that venue");
+        assertThat(sizesOut(shard.submit(onlyOnA(sell(500, 3_000, TimeInForce.IOC, true)))))
+                .containsExactly(100_00L);
+    }
+
+    @Test
+    void aSaleElsewhereWaitsUntilTheCloseHasLeft() {
+        long close = restingCloseOf60();
+        shard.b.shows(true, 4_500, 500);
+
+        long later = shard.submit(sell(50, 3_000, TimeInForce.IOC, false));
+        shard.waitMillis(5);
+        assertThat(shard.order(later).children()).isEmpty();
+        shard.a.reports(ChildState.CANCELLED, 0);
+        shard.waitMillis(5);
+
+        assertThat(shard.order(later).children()).extracting(Child::venue).containsExactly("B");
+        assertThat(sizesOut(close)).containsExactly(10_00L);
+    }
+
+    @Test
+    void aRestingCloseLeavesWhenThePositionIsFlattenedElsewhere() {
+        long close = restingCloseOf60();
+
+        hold("second", "B", -60);
+        shard.waitMillis(5);
+        assertThat(shard.a.cancels).hasSize(1);
+        shard.a.reports(ChildState.CANCELLED, 0);
+        shard.waitMillis(5);
+
+        assertThat(shard.order(close).stop()).isEqualTo(Stop.NOTHING_TO_CLOSE);
     }
 
     @Test
@@ -208,8 +282,8 @@ class ClosingTest {
                 new Adjustment("long", "U", "C", "A", 100_00, 5_000, 0, "", "ops", 0),
                 new Adjustment("short", "U", "C", "B", -100_00, 5_000, 0, "", "ops", 0))));
         shard.change(new DeskChange.SetLimits("", new Limits(0, 0, 0, 0, 0, 0, 0, 10)));
-        Terms close = sell(100, 9_700, TimeInForce.GTC, true);
-        shard.submit(close);
+        shard.submit(sell(100, 9_700, TimeInForce.GTC, true));
+        Terms close = onlyOnA(sell(100, 9_700, TimeInForce.IOC, true));
 
         assertThatThrownBy(() -> shard.leader.submit(new OrderKey("U", "C", "theirs"), close, TestShard.NEW))
                 .hasMessageContaining("the desk's position in C could reach 100,");
@@ -226,7 +300,7 @@ class ClosingTest {
                 sale.with(sale.options().withVenues(List.of("B"))),
                 TestShard.NEW);
 
-        assertThatThrownBy(() -> shard.submit(sell(100, 100, TimeInForce.IOC, true)))
+        assertThatThrownBy(() -> shard.submit(onlyOnA(sell(100, 100, TimeInForce.IOC, true))))
                 .hasMessageContaining("could reach 200,");
     }
 
@@ -236,7 +310,7 @@ class ClosingTest {
         hold("second", "B", -100);
         shard.change(new DeskChange.SetLimits("", new Limits(0, 0, 0, 10, 0, 0)));
 
-        assertThatThrownBy(() -> shard.submit(sell(500, 100, TimeInForce.IOC, true)))
+        assertThatThrownBy(() -> shard.submit(onlyOnA(sell(500, 100, TimeInForce.IOC, true))))
                 .hasMessageContaining("could reach 100");
     }
 
@@ -340,6 +414,10 @@ class ClosingTest {
                 timeInForce,
                 0,
                 OrderOptions.NONE.withReduceOnly(closes));
+    }
+
+    private Intent resting(String venue, long contracts) {
+        return new Intent(shard.ledger.desk().contract("C").on(venue), 7_000, Sizes.of(contracts), true, 0);
     }
 
     private long restingCloseOf60() {

@@ -88,8 +88,8 @@ class ManyClosesTest {
     }
 
     private Long closable(long except) {
-        return Closable.byVenue(shard.leader.ahead(), new PositionKey("T", "C"), CLOSE, except)
-                .get("A");
+        return Closable.room(shard.leader.ahead(), new PositionKey("T", "C"), CLOSE, except)
+                .on("A");
     }
 
     private long rest(Terms terms) {

@@ -27,6 +27,8 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A bids 0.50 and B 0.49, and both bid 0.44 behind that. Most stops sell once the best bid is at 0.45. */
 class StopsTest {
@@ -269,8 +271,7 @@ class StopsTest {
 
     @Test
     void aClosingOneReservesNothingAndGoesBeforeACloseThatRests() {
-        shard.change(new DeskChange.Adjust(
-                List.of(new Adjustment("a", "T", "C", "A", Sizes.of(100), 5_000, 0, "", "ops", 0))));
+        hold("A", 100);
         long profit = shard.submit(closing(TestOrders.terms(Side.SELL, 100, 7_000, TimeInForce.GTC)));
         shard.a.reports(ChildState.WORKING, 0);
         long order = shard.submit(closing(stop()));
@@ -283,6 +284,57 @@ class StopsTest {
 
         assertThat(shard.order(order).reserved()).isEqualTo(100_00);
         assertThat(shard.order(profit).reserved()).isZero();
+    }
+
+    @Test
+    void aClosingOneOpensNoShortOnceThePositionIsSoldElsewhere() {
+        hold("A", 100);
+        long order = shard.submit(closing(stop()));
+        hold("B", -100);
+
+        fall();
+        shard.waitMillis(10);
+
+        assertThat(shard.order(order).stop()).isEqualTo(Stop.NOTHING_TO_CLOSE);
+        assertThat(shard.order(order).children()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"A", "B"})
+    void aClosingOneGoesBeforeAnOrdinaryOfferWhichThenReturns(String where) {
+        hold("A", 100);
+        ScriptedVenue venue = where.equals("A") ? shard.a : shard.b;
+        Terms ordinary = TestOrders.terms(Side.SELL, 100, 7_000, TimeInForce.GTC);
+        long offer = shard.submit(ordinary.with(ordinary.options().withVenues(List.of(where))));
+        venue.reports(ChildState.WORKING, 0);
+        long order = shard.submit(closing(stop()));
+
+        fall();
+        assertThat(venue.cancels).hasSize(1);
+        venue.reports(ChildState.CANCELLED, 0);
+        shard.waitMillis(10);
+        assertThat(shard.order(order).reserved()).isEqualTo(100_00);
+        assertThat(shard.order(offer).reserved()).isZero();
+
+        answer(shard.order(order).children().get(0));
+        shard.waitMillis(300);
+        assertThat(shard.order(order).filled()).isEqualTo(100_00);
+        assertThat(shard.order(offer).reserved()).isEqualTo(100_00);
+    }
+
+    @Test
+    void aClosingOneThatRestsKeepsItsPlaceBesideALaterOffer() {
+        hold("A", 100);
+        long order = shard.submit(closing(stop(Side.SELL, Outcome.YES, 4_500, 4_500)));
+        fall();
+        playVenue(100);
+
+        long offer = shard.submit(TestOrders.terms(Side.SELL, 100, 7_000, TimeInForce.GTC));
+        playVenue(500);
+
+        assertThat(shard.a.cancels).isEmpty();
+        assertThat(shard.order(order).reserved()).isEqualTo(100_00);
+        assertThat(shard.order(offer).children()).isEmpty();
     }
 
     @Test
@@ -330,8 +382,7 @@ class StopsTest {
     }
 
     private long holdAndOffer(Terms close) {
-        shard.change(new DeskChange.Adjust(
-                List.of(new Adjustment("a", "T", "C", "A", Sizes.of(100), 5_000, 0, "", "ops", 0))));
+        hold("A", 100);
         long order = shard.submit(close);
         playVenue(10);
         assertThat(shard.order(order).reserved()).isEqualTo(100_00);
@@ -362,6 +413,11 @@ class StopsTest {
         } else if (child.state() == ChildState.PENDING) {
             shard.a.tells(child.id(), ChildState.WORKING);
         }
+    }
+
+    private void hold(String venue, long contracts) {
+        shard.change(new DeskChange.Adjust(
+                List.of(new Adjustment(venue, "T", "C", venue, Sizes.of(contracts), 5_000, 0, "", "ops", 0))));
     }
 
     private void assertWaits(long order) {

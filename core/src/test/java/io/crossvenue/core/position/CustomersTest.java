@@ -68,11 +68,14 @@ class CustomersTest {
         PositionKey position = new PositionKey("B/a", "C");
         Ledger copy = books.ledger.copy(order -> {});
 
-        assertThat(Closable.onEveryVenue(books.ledger, position, Side.SELL, 0)).containsEntry("alder", 70_00L);
+        assertThat(Closable.onEveryVenue(books.ledger, position, Side.SELL, 0).byVenue())
+                .containsEntry("alder", 70_00L);
         books.route(books.submit("B/a", "C", -20, false), "alder", 20);
 
-        assertThat(Closable.onEveryVenue(books.ledger, position, Side.SELL, 0)).containsEntry("alder", 50_00L);
-        assertThat(Closable.onEveryVenue(copy, position, Side.SELL, 0)).containsEntry("alder", 70_00L);
+        assertThat(Closable.onEveryVenue(books.ledger, position, Side.SELL, 0).byVenue())
+                .containsEntry("alder", 50_00L);
+        assertThat(Closable.onEveryVenue(copy, position, Side.SELL, 0).byVenue())
+                .containsEntry("alder", 70_00L);
     }
 
     @Test

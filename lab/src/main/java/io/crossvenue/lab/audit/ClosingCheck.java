@@ -8,18 +8,16 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Checks that no reduce-only order took its trader's or its account's position on a venue past zero. A bust counts against a close
+ * Checks that no reduce-only order took its trader's or its account's position past zero, on a venue or on all together. A bust counts against a close
  * only once the router has had the time to hear of it and to withdraw the close's child.
  */
 final class ClosingCheck {
     private final RunFacts run;
     private final Violations violations;
-    private final Map<Stake, List<Trade>> trades = new HashMap<>();
+    private final Map<PositionCheck.Holder, List<Trade>> trades = new HashMap<>();
 
     /** An operator's word may have been wrong. */
     private final Set<PositionCheck.Holder> settledByHand = new HashSet<>();
-
-    private record Stake(PositionCheck.Holder holder, String venue) {}
 
     /**
      * @param bustToldAt when a report first showed the bust, which proves that the router had heard of it
@@ -47,8 +45,7 @@ final class ClosingCheck {
                         .mapToLong(bust -> bust.t)
                         .min()
                         .orElse(Spans.FOR_EVER);
-                trades.computeIfAbsent(
-                                new Stake(PositionCheck.Holder.of(submit), fill.venue), stake -> new ArrayList<>())
+                trades.computeIfAbsent(PositionCheck.Holder.of(submit), holder -> new ArrayList<>())
                         .add(new Trade(
                                 submit,
                                 child.order,
@@ -83,21 +80,25 @@ final class ClosingCheck {
     }
 
     void check() {
-        trades.forEach((stake, all) -> all.stream()
-                .filter(trade -> trade.submit.reduceOnly && !settledByHand.contains(stake.holder))
+        trades.forEach((holder, all) -> all.stream()
+                .filter(trade -> trade.submit.reduceOnly && !settledByHand.contains(holder))
                 .forEach(close -> check(close, all)));
     }
 
     private void check(Trade close, List<Trade> all) {
-        long left = all.stream()
-                .filter(other -> other.fill.t <= close.fill.t)
-                .mapToLong(other -> closable(close, other))
-                .sum();
+        long there = 0;
+        long net = 0;
+        for (Trade other : all) {
+            long size = other.fill.t <= close.fill.t ? closable(close, other) : 0;
+            there += other.fill.venue.equals(close.fill.venue) ? size : 0;
+            net += size;
+        }
+        long left = close.submit.closesNet() ? Math.min(there, net) : there;
         if (left < 0) {
             violations.add(
                     "closed-past-zero",
-                    close.child.id + " at " + close.fill.venue + " went " + Line.contracts(-left) + " past zero at t="
-                            + close.fill.t);
+                    close.child.id + " at " + close.fill.venue + " went " + Line.contracts(-left) + " past zero "
+                            + (there < 0 ? "there" : "on all venues together") + " at t=" + close.fill.t);
         }
     }
 

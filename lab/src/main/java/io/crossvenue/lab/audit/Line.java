@@ -117,6 +117,11 @@ final class Line {
         return venues.isEmpty() || venues.contains("," + venue + ",");
     }
 
+    /** Whether it submits a close that may not take the net position past flat. Only an immediate one for one venue may. */
+    boolean closesNet() {
+        return reduceOnly && !(ioc && venues.matches(",[^,]+,"));
+    }
+
     /** A report's, in words. */
     String state() {
         return status + " with " + contracts(size) + " at t=" + t;

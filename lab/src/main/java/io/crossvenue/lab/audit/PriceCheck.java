@@ -71,7 +71,7 @@ final class PriceCheck {
                     && !facts.unsteady.meets(from, ending.t)
                     && best.withinLimit(submit) >= best.worstFee()) {
                 Miss miss = new Miss(parent, submit, side, best, from, ending.t);
-                if (endedShort(miss) || paidMore(miss, t -> best.size())) {
+                if (endedShort(miss, submit.size) || paidMore(miss, t -> best.size())) {
                     doubtful.add(miss);
                 }
             }
@@ -82,7 +82,7 @@ final class PriceCheck {
     void check() {
         for (Miss miss : doubtful) {
             long most = caps.most(miss);
-            if ((endedShort(miss) && Math.min(most, excuses.onOfferAtItsEnd(miss)) > 0)
+            if ((endedShort(miss, caps.mostInAll(miss)) && Math.min(most, excuses.onOfferAtItsEnd(miss)) > 0)
                     || paidMore(miss, t -> Math.min(most, excuses.onOfferAt(miss, t)))) {
                 violations.add(
                         "price-passed-over",
@@ -105,9 +105,10 @@ final class PriceCheck {
     }
 
     /** Size that the order left unfilled is a loss, even at its very limit, unless it is less than the venue's step. */
-    private boolean endedShort(Miss miss) {
+    private boolean endedShort(Miss miss, long sizeMax) {
+        long barred = Math.max(0, miss.submit.size - sizeMax);
         return !run.outages.stoppedForALoss(miss.parent.id)
-                && unused(miss) >= run.venue(miss.side.venue()).sizeStep();
+                && unused(miss) - barred >= run.venue(miss.side.venue()).sizeStep();
     }
 
     private long unused(Miss miss) {

@@ -10,6 +10,8 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /** How much an order could surely have sent to a venue: what the desk's cash there covered, and what a close could close there. */
 final class SizeCaps {
@@ -40,8 +42,24 @@ final class SizeCaps {
 
     /** Call it once every order has been added. */
     long most(Miss miss) {
-        long size = Math.min(affordable(miss), miss.submit().reduceOnly ? closable(miss) : besideCloses(miss));
+        long size = Math.min(
+                affordable(miss),
+                miss.submit().reduceOnly ? closable(miss, Set.of(miss.side().venue())) : besideCloses(miss));
         return size - size % Line.CONTRACT;
+    }
+
+    /** The same for all venues together, which only the net position bounds. */
+    long mostInAll(Miss miss) {
+        Line submit = miss.submit();
+        boolean bound = submit.reduceOnly
+                ? submit.closesNet()
+                        || closesBeside(miss)
+                                .anyMatch(close ->
+                                        Objects.requireNonNull(close.submit).closesNet())
+                : closesBeside(miss)
+                        .anyMatch(close -> Objects.requireNonNull(close.submit).closesNet()
+                                && isStuck(close, miss, run.venueNames()));
+        return bound ? closable(miss, run.venueNames()) : Long.MAX_VALUE;
     }
 
     private long affordable(Miss miss) {
@@ -74,12 +92,12 @@ final class SizeCaps {
     }
 
     /** What orders that had ended left there, less all of each order on its own side that was still at work. */
-    private long closable(Miss miss) {
+    private long closable(Miss miss, Set<String> venues) {
         long held = 0;
         for (Parent other : others(miss)) {
             Line submit = Objects.requireNonNull(other.submit);
             List<Child> there = other.children.stream()
-                    .filter(child -> child.order.venue.equals(miss.side().venue()))
+                    .filter(child -> venues.contains(child.order.venue))
                     .toList();
             if (other.settledByHand()) {
                 return 0;
@@ -87,11 +105,11 @@ final class SizeCaps {
                 held -= endedBefore(other, miss)
                         ? there.stream().mapToLong(child -> child.filled).sum()
                         : Math.max(
-                                submit.mayUse(miss.side().venue()) ? submit.size : 0,
+                                venues.stream().anyMatch(submit::mayUse) ? submit.size : 0,
                                 there.stream().mapToLong(child -> child.size).sum());
             } else if (endedBefore(other, miss)) {
                 held += other.standingFills().stream()
-                        .filter(fill -> fill.venue.equals(miss.side().venue()) && fill.t < miss.submit().t)
+                        .filter(fill -> venues.contains(fill.venue) && fill.t < miss.submit().t)
                         .mapToLong(fill -> fill.size)
                         .sum();
             }
@@ -101,16 +119,26 @@ final class SizeCaps {
 
     /** An ordinary order must wait for its trader's close to leave, unless the venue leaves that close unanswered while the order works. */
     private long besideCloses(Miss miss) {
-        boolean stuck = others(miss).stream()
+        return closesBeside(miss)
+                        .anyMatch(
+                                close -> isStuck(close, miss, Set.of(miss.side().venue())))
+                ? 0
+                : Long.MAX_VALUE;
+    }
+
+    private Stream<Parent> closesBeside(Miss miss) {
+        return others(miss).stream()
                 .filter(other -> other.submit != null
                         && other.submit.reduceOnly
                         && other.submit.buy == miss.submit().buy
-                        && !endedBefore(other, miss))
-                .anyMatch(close -> close.requests.stream()
-                        .anyMatch(request -> request.venue.equals(miss.side().venue())
-                                && request.t <= miss.until()
-                                && unansweredUntil(close, request) >= miss.submit().t));
-        return stuck ? 0 : Long.MAX_VALUE;
+                        && !endedBefore(other, miss));
+    }
+
+    private boolean isStuck(Parent close, Miss miss, Set<String> venues) {
+        return close.requests.stream()
+                .anyMatch(request -> venues.contains(request.venue)
+                        && request.t <= miss.until()
+                        && unansweredUntil(close, request) >= miss.submit().t);
     }
 
     /** Until when this line may have left the router without word of its child; {@link Line#NEVER} if it gave an answer. */

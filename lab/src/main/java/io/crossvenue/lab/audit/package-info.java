@@ -23,7 +23,8 @@
  *   <li><b>{@code wrong-position}, {@code positions-unread}:</b> At the end, a trader's position, cash or fees differ
  *       from the venues' records, or no router gave them. The answers are in {@code positions.jsonl}.
  *   <li><b>{@code wrong-settlement}:</b> A position's settlements do not add up to what the venues' results pay.
- *   <li><b>{@code closed-past-zero}:</b> A {@code reduceOnly} order closed more than its trader or account held on a venue. A bust
+ *   <li><b>{@code closed-past-zero}:</b> A {@code reduceOnly} order closed more than its trader or account held on a venue, or
+ *       on all together. An {@code ioc} order for one venue is judged only by that venue. A bust
  *       counts once the router has had a second to act on it, or ten to hear of it.
  *   <li><b>{@code display-exceeded}:</b> More than an order's {@code displaySize} rested at one time.
  *   <li><b>{@code slice-early}:</b> A child or a fill took an order past the slices that could have been due. An order is not

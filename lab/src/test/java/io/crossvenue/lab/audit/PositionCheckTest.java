@@ -58,6 +58,35 @@ class PositionCheckTest {
         assertThat(kinds(records)).isEqualTo(size == 100 ? List.of() : List.of("closed-past-zero"));
     }
 
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = ';',
+            quoteCharacter = '"',
+            value = {
+                "'timeInForce':'ioc'; true",
+                "'timeInForce':'ioc','venues':'alder,birch'; true",
+                "'timeInForce':'gtc','venues':'alder'; true",
+                "'timeInForce':'ioc','venues':'alder'; false"
+            })
+    void onlyAnImmediateCloseForOneVenueMayPassTheNetPosition(String terms, boolean broken) {
+        String sale = "'contract':'C0','side':'sell','size':100,";
+        RunRecords records = RunRecords.oneGoodOrder()
+                .client(20, "submit", "'key':'a/2','limit':'0.40'," + sale + "'timeInForce':'ioc'")
+                .ack(21, "a/2", "S")
+                .venue(22, "birch", "order", "S-1", sale + "'timeInForce':'ioc'")
+                .fill(23, "birch", "S-1", 100, "0.50", "0")
+                .done(23, "birch", "S-1", "filled")
+                .report(25, "S", "filled", 100)
+                .client(30, "submit", "'key':'a/3','limit':'0.40','reduceOnly':true," + sale + terms)
+                .ack(31, "a/3", "L")
+                .venue(32, "alder", "order", "L-1", sale + "'timeInForce':'ioc'")
+                .fill(33, "alder", "L-1", 100, "0.50", "0")
+                .done(33, "alder", "L-1", "filled")
+                .report(35, "L", "filled", 100);
+
+        assertThat(kinds(records)).isEqualTo(broken ? List.of("closed-past-zero") : List.of());
+    }
+
     @Test
     void anAccountMayNotCloseWhatAnotherBought() {
         RunRecords records = RunRecords.oneGoodOrder()

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /** What a broker relies on, by the venues' records: amounts, closes, and who trades with whom. */
@@ -47,9 +48,14 @@ final class BrokerChecks {
             for (OrderHistory order : orders) {
                 for (VenueChild close : order.terms.reduceOnly() == null ? List.<VenueChild>of() : order.children) {
                     for (VenueChild.Line fill : close.fills) {
-                        long left = all.stream()
+                        long there = all.stream()
+                                .filter(other -> other.venue.equals(close.venue))
                                 .mapToLong(other -> closable(close, other, fill.t()))
                                 .sum();
+                        long net = all.stream()
+                                .mapToLong(other -> closable(close, other, fill.t()))
+                                .sum();
+                        long left = closesOnePart(order) ? there : Math.min(there, net);
                         tally.expect(left >= 0, "closed past flat", order, close, left);
                     }
                 }
@@ -80,6 +86,11 @@ final class BrokerChecks {
                 open.add(other);
             }
         }
+        long net = heldAtLeast.values().stream().mapToLong(size -> size).sum();
+        if ((!closesOnePart(close) || open.stream().anyMatch(other -> other.terms.reduceOnly() != null))
+                && couldTrade(open, net)) {
+            return true;
+        }
         heldAtLeast.entrySet().removeIf(held -> held.getValue() <= 0 || !close.mayUse(held.getKey()));
         return couldClose(open, heldAtLeast)
                 && heldAtLeast.entrySet().stream().allMatch(held -> couldClose(open, Map.ofEntries(held)));
@@ -90,9 +101,13 @@ final class BrokerChecks {
         List<OrderHistory> there = orders.stream()
                 .filter(order -> heldByVenue.keySet().stream().anyMatch(order::mayUse))
                 .toList();
-        return there.stream().anyMatch(order -> order.terms.amount() != null)
-                || there.stream().mapToLong(OrderHistory::largestSize).sum()
-                        >= heldByVenue.values().stream().mapToLong(size -> size).sum();
+        return couldTrade(
+                there, heldByVenue.values().stream().mapToLong(size -> size).sum());
+    }
+
+    private static boolean couldTrade(List<OrderHistory> orders, long size) {
+        return orders.stream().anyMatch(order -> order.terms.amount() != null)
+                || orders.stream().mapToLong(OrderHistory::largestSize).sum() >= size;
     }
 
     private static List<String> positionOf(OrderHistory order) {
@@ -100,10 +115,15 @@ final class BrokerChecks {
                 order.intent.trader(), Objects.requireNonNullElse(order.terms.account(), ""), order.terms.contract());
     }
 
+    /** Only such a close may take the net position past flat. */
+    private static boolean closesOnePart(OrderHistory close) {
+        List<String> venues = close.terms.venues();
+        return close.terms.timeInForce().equals("ioc")
+                && venues != null
+                && Set.copyOf(venues).size() == 1;
+    }
+
     private static long closable(VenueChild close, VenueChild other, long time) {
-        if (!other.venue.equals(close.venue)) {
-            return 0;
-        }
         long filled = sizeBy(other.fills, time);
         return other.order.side().equals(close.order.side()) ? sizeBy(other.busts, time) - filled : filled;
     }

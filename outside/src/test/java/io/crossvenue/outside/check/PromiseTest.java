@@ -110,7 +110,7 @@ class PromiseTest {
 
     /** Ann is short of four at alder, and has an open order to buy. Her kill switch is turned on later. */
     @ParameterizedTest
-    @CsvSource({"4, alder, held", "3, alder, BROKEN", "4, birch, BROKEN"})
+    @CsvSource({"4, alder, held", "3, alder, BROKEN", "4, birch, held", "3, birch, BROKEN"})
     void anOpenOrderExcusesNoMoreThanItCouldClose(int size, String venue, String verdict) throws IOException {
         Records records = new Records();
         records.drop(121);

@@ -2,6 +2,7 @@ package io.crossvenue.core.lead.routing;
 
 import io.crossvenue.core.lead.jobs.Proposals;
 import io.crossvenue.core.ledger.Closable;
+import io.crossvenue.core.ledger.ClosingRoom;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.PositionKey;
@@ -36,7 +37,7 @@ final class SleepingCloses {
         final Map<String, Set<Long>> placed = new TreeMap<>();
 
         // As they last saw them.
-        Map<String, Long> closable = Map.of();
+        ClosingRoom closable = new ClosingRoom(Map.of(), 0);
         boolean takerIsOut;
     }
 
@@ -91,16 +92,19 @@ final class SleepingCloses {
 
     private void wakeAffected(Position position, Sleepers sleepers) {
         PositionKey owner = position.owner;
-        Map<String, Long> closable = Closable.onEveryVenue(proposals.ledger(), owner, position.side, 0);
+        ClosingRoom closable = Closable.onEveryVenue(proposals.ledger(), owner, position.side, 0);
         boolean takerIsOut = Closable.takerIsOut(proposals.ledger(), owner, position.side);
-        Map<String, Long> before = sleepers.closable;
+        ClosingRoom before = sleepers.closable;
         if (takerIsOut != sleepers.takerIsOut || !closable.equals(before)) {
             wake(sleepers.unplaced);
         }
         sleepers.closable = closable;
         sleepers.takerIsOut = takerIsOut;
-        sleepers.placed.forEach((theirs, closes) -> closable.forEach((venue, size) -> {
-            long was = before.getOrDefault(venue, 0L);
+        if (closable.net() < Math.min(0, before.net())) {
+            sleepers.placed.values().forEach(this::wake);
+        }
+        sleepers.placed.forEach((theirs, closes) -> closable.byVenue().forEach((venue, size) -> {
+            long was = before.on(venue);
             boolean mustWithdraw = venue.equals(theirs) && size < Math.min(0, was);
             boolean mayMove = !venue.equals(theirs) && size > Math.max(0, was);
             if (mustWithdraw || mayMove) {

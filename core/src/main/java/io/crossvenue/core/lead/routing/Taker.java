@@ -35,6 +35,11 @@ record Taker(
         return new Taker(trader, contract, sized, more, order, work, time, nowNs);
     }
 
+    /** With the same terms. */
+    Taker planning(long part) {
+        return new Taker(trader, contract, terms, part, order, work, time, nowNs);
+    }
+
     PositionKey position(Desk desk) {
         return order == null ? new PositionKey(desk.holderOf(trader, terms), contract) : PositionKey.of(order);
     }

@@ -5,6 +5,7 @@ import io.crossvenue.core.gateway.Gateway;
 import io.crossvenue.core.lead.jobs.Proposals;
 import io.crossvenue.core.lead.liquidity.Liquidity;
 import io.crossvenue.core.ledger.Closable;
+import io.crossvenue.core.ledger.ClosingRoom;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Order;
@@ -16,10 +17,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Makes reduce-only orders give way to their holder's ordinary ones. If both had a child for the same part of a position,
- * the close could fill last and pass zero. So the ordinary order waits until the close's child has ended.
+ * the close could fill last and pass flat. So the ordinary order waits until the close's child has ended. A stop that has triggered
+ * turns that round: whatever rests in its way leaves, and it gives way only to an order that takes.
  */
 final class YieldingCloses {
     /** The end of a child wakes both orders. They look this often for a venue that has stopped answering, or a wait that has ended. */
@@ -30,7 +34,10 @@ final class YieldingCloses {
     private final OrderScheduler scheduler;
     private final SleepingCloses sleeping;
     /** By position, and then by the number of the order that waits. */
-    private final Map<PositionKey, Map<Long, Map<String, Long>>> wantedByVenue = new HashMap<>();
+    private final Map<PositionKey, Map<Long, Wanted>> waitingIn = new HashMap<>();
+
+    /** @param takes whether it would trade at once */
+    private record Wanted(Map<String, Long> byVenue, boolean takes) {}
 
     YieldingCloses(Proposals proposals, Liquidity liquidity, OrderScheduler scheduler) {
         this.proposals = proposals;
@@ -48,38 +55,42 @@ final class YieldingCloses {
         long forNs = Math.max(Time.MILLIS, Math.min(LOOK_NS, time.waitNs()));
         Map<String, Long> wanted = new HashMap<>();
         List<PlanStep> steps = new ArrayList<>();
+        PositionKey key = PositionKey.of(order);
+        Terms terms = order.terms();
+        long net = Closable.netRoomBeside(proposals.ledger(), key, terms.yesSide());
+        boolean takes = false;
         for (PlanStep step : plan) {
-            if (step instanceof PlanStep.Take take
-                    && take.leg().size()
-                            > room(
-                                    PositionKey.of(order),
-                                    order.terms(),
-                                    take.leg().book())) {
+            PlanStep.Wait wait = null;
+            if (step instanceof PlanStep.Take take) {
                 Offer leg = take.leg();
-                wanted.merge(leg.venue(), leg.size(), Long::sum);
-                steps.add(new PlanStep.Wait(PlanStep.Reason.CLOSE_LEAVING, leg, forNs));
+                if (leg.size() > Math.min(net, room(key, terms, leg.book()))) {
+                    takes = true;
+                    wait = new PlanStep.Wait(PlanStep.Reason.CLOSE_LEAVING, leg, forNs);
+                    wanted.merge(leg.venue(), leg.size(), Long::sum);
+                } else {
+                    net -= leg.size();
+                }
             } else if (step instanceof PlanStep.Rest rest
-                    && rest.size() > room(PositionKey.of(order), order.terms(), rest.book())) {
+                    && (rest.size() > Math.min(net, room(key, terms, rest.book())) || stopIsWaiting(order))) {
                 wanted.merge(rest.book().venue(), rest.size(), Long::sum);
-                steps.add(new PlanStep.Wait(PlanStep.Reason.CLOSE_LEAVING, rest.size(), forNs));
-            } else {
-                steps.add(step);
+                wait = new PlanStep.Wait(PlanStep.Reason.CLOSE_LEAVING, rest.size(), forNs);
             }
+            steps.add(wait == null ? step : wait);
         }
         if (!wanted.isEmpty()) {
-            wantedByVenue
-                    .computeIfAbsent(PositionKey.of(order), first -> new TreeMap<>())
-                    .put(order.number(), wanted);
-            Map<String, Long> left = left(PositionKey.of(order), order.terms());
-            proposals.ledger().orders().closing(PositionKey.of(order)).stream()
-                    .filter(close -> close.terms().yesSide() == order.terms().yesSide())
-                    .forEach(close -> withdraw(close, left));
+            waitingIn.computeIfAbsent(key, first -> new TreeMap<>()).put(order.number(), new Wanted(wanted, takes));
+            ClosingRoom left = left(key, terms);
+            for (Order close : proposals.ledger().orders().closing(key)) {
+                if (close.terms().yesSide() == terms.yesSide() && (takes || !isStop(close.terms()))) {
+                    withdraw(close, left);
+                }
+            }
         }
         return steps;
     }
 
     /**
-     * A stop that has triggered closes before its trader's other closes, such as one that rests to take a profit. This asks
+     * A stop that has triggered closes before its holder's other orders, such as one that rests to take a profit. This asks
      * those in its way to leave, and returns whether it waits for any. It keeps what they leave until it has placed its size.
      */
     boolean clearWayForStop(Order order) {
@@ -88,50 +99,67 @@ final class YieldingCloses {
             return false;
         }
         PositionKey key = PositionKey.of(order);
-        long lacking = order.stop() != null ? 0 : order.free();
-        Map<String, Long> wanted = new TreeMap<>();
-        for (Map.Entry<String, Long> venue : new TreeMap<>(left(key, terms)).entrySet()) {
-            long size = Math.min(lacking, venue.getValue());
-            if (size > 0) {
-                wanted.put(venue.getKey(), size);
-                lacking -= size;
+        long size = order.stop() != null ? 0 : order.free();
+        ClosingRoom room = left(key, terms);
+        List<Child> yielding = room.total() < size ? yieldingTo(order) : List.of();
+        ClosingRoom cleared = without(room, yielding);
+        size = Math.min(size, cleared.total());
+        boolean waits = false;
+        for (Child child : yielding) {
+            if (room.total() < size && (room.net() < size || cleared.on(child.venue()) > 0)) {
+                room = without(room, List.of(child));
+                waits = true;
+                withdraw(child);
             }
         }
-        boolean waits = false;
-        for (Child child : lacking > 0 ? yieldingTo(order) : List.<Child>of()) {
-            if (lacking > 0) {
-                wanted.merge(child.venue(), Math.min(lacking, child.atRisk()), Long::sum);
-                lacking -= child.atRisk();
-                waits = true;
-                if (!liquidity.gateway(child).cancelling(child.id())) {
-                    liquidity.gateway(child).cancel(child.id());
-                }
+        Map<String, Long> wanted = new TreeMap<>();
+        for (Map.Entry<String, Long> venue : new TreeMap<>(room.byVenue()).entrySet()) {
+            long part = Math.min(size, venue.getValue());
+            if (part > 0) {
+                wanted.put(venue.getKey(), part);
+                size -= part;
             }
         }
         if (waits || (!wanted.isEmpty() && waitingBeside(order).containsKey(order.number()))) {
-            wantedByVenue.computeIfAbsent(key, first -> new TreeMap<>()).put(order.number(), wanted);
+            waitingIn.computeIfAbsent(key, first -> new TreeMap<>()).put(order.number(), new Wanted(wanted, true));
         } else {
             stopWaiting(order);
         }
         return waits;
     }
 
-    /** Whether it is a stop whose next slice will find a part of the position, once other closes have left. */
-    boolean willClearWay(Order order) {
-        return isStop(order.terms())
-                && order.releasedSize() < order.terms().size()
-                && !yieldingTo(order).isEmpty();
+    private static ClosingRoom without(ClosingRoom room, List<Child> children) {
+        return room.plus(children.stream().collect(Collectors.toMap(Child::venue, Child::atRisk, Long::sum)), 1);
     }
 
+    /** Whether it is a stop whose next slice will find a part of the position, once other orders have left. */
+    boolean willClearWay(Order order) {
+        if (!isStop(order.terms()) || order.releasedSize() >= order.terms().size()) {
+            return false;
+        }
+        ClosingRoom room = Closable.room(proposals.ledger(), PositionKey.of(order), order.terms(), 0);
+        return without(room, yieldingTo(order)).total() > room.total();
+    }
+
+    /** Those of closes come first. */
     private List<Child> yieldingTo(Order stop) {
         Terms terms = stop.terms();
-        return proposals.ledger().orders().closing(PositionKey.of(stop)).stream()
-                .filter(close -> close.terms().yesSide() == terms.yesSide() && goesBefore(terms, close.terms()))
-                .flatMap(close -> close.unsettledChildren().stream())
-                .filter(child -> child.intent().resting()
-                        && !child.state().ended()
-                        && terms.options().allows(child.venue()))
+        PositionKey key = PositionKey.of(stop);
+        Stream<Order> closes = proposals.ledger().orders().closing(key).stream()
+                .filter(close -> close.terms().yesSide() == terms.yesSide() && goesBefore(terms, close.terms()));
+        return Stream.concat(closes, Closable.offering(proposals.ledger(), key, terms.yesSide()))
+                .flatMap(other -> other.unsettledChildren().stream())
+                .filter(child -> child.intent().resting() && !child.state().ended())
                 .toList();
+    }
+
+    /** Whether a stop has yet to place what orders on this one's side have left for it. */
+    private boolean stopIsWaiting(Order order) {
+        return waitingBeside(order).keySet().stream()
+                .map(proposals.ledger().orders()::byNumber)
+                .anyMatch(other -> other != null
+                        && other.terms().options().reduceOnly()
+                        && other.terms().yesSide() == order.terms().yesSide());
     }
 
     /** Of two closes on one side. Among stops the bolder goes first, since the market may have passed the other's limit. */
@@ -164,7 +192,7 @@ final class YieldingCloses {
     /** Call it after each decision. An order keeps its share until then, since its plan can have an earlier close decided first. */
     void decided(Order order, List<PlanStep.Wait> waits) {
         watch(order);
-        Map<Long, Map<String, Long>> waiting = waitingBeside(order);
+        Map<Long, Wanted> waiting = waitingBeside(order);
         if (waiting.isEmpty()) {
             return;
         }
@@ -182,11 +210,11 @@ final class YieldingCloses {
     }
 
     private void stopWaiting(Order order) {
-        Map<Long, Map<String, Long>> waiting = waitingBeside(order);
+        Map<Long, Wanted> waiting = waitingBeside(order);
         if (!waiting.isEmpty() && waiting.remove(order.number()) != null) {
             sleeping.wakeBeside(order);
             if (waiting.isEmpty()) {
-                wantedByVenue.remove(PositionKey.of(order));
+                waitingIn.remove(PositionKey.of(order));
             }
         }
     }
@@ -205,25 +233,32 @@ final class YieldingCloses {
         if (room >= taker.terms().size()) {
             return Long.MAX_VALUE;
         }
-        List<Child> closing = Closable.children(proposals.ledger(), key, taker.side(), book.venue());
+        boolean netIsShort = Closable.netRoomBeside(proposals.ledger(), key, taker.side())
+                < taker.terms().size();
         return taker.time().waitNs() > 0
-                        && closing.stream()
+                        && Closable.children(proposals.ledger(), key, taker.side()).stream()
+                                .filter(child -> netIsShort || child.venue().equals(book.venue()))
                                 .allMatch(child -> liquidity.gateway(child).waitedNs(child.id()) < Gateway.STUCK_NS)
                 ? Long.MAX_VALUE
                 : room;
     }
 
-    /** What a close may still send to each venue, after the orders that wait. A size is negative where it must withdraw. */
-    Map<String, Long> left(PositionKey key, Terms terms) {
-        Map<String, Long> left = Closable.byVenue(proposals.ledger(), key, terms, 0);
-        wantedByVenue.getOrDefault(key, Map.of()).forEach((number, wanted) -> {
-            Order other = proposals.ledger().orders().byNumber(number);
+    /** What a close may still send, after the orders that wait and go before it. */
+    ClosingRoom left(PositionKey key, Terms terms) {
+        ClosingRoom left = Closable.room(proposals.ledger(), key, terms, 0);
+        for (Map.Entry<Long, Wanted> waiting :
+                waitingIn.getOrDefault(key, Map.of()).entrySet()) {
+            Order other = proposals.ledger().orders().byNumber(waiting.getKey());
             if (other != null
                     && other.terms().yesSide() == terms.yesSide()
-                    && (!other.terms().options().reduceOnly() || goesBefore(other.terms(), terms))) {
-                wanted.forEach((venue, size) -> left.computeIfPresent(venue, (same, held) -> held - size));
+                    && (other.terms().options().reduceOnly()
+                            ? goesBefore(other.terms(), terms)
+                            : waiting.getValue().takes()
+                                    || !isStop(terms)
+                                    || !terms.options().reduceOnly())) {
+                left = left.plus(waiting.getValue().byVenue(), -1);
             }
-        });
+        }
         return left;
     }
 
@@ -234,16 +269,20 @@ final class YieldingCloses {
         }
     }
 
-    private void withdraw(Order close, Map<String, Long> left) {
+    private void withdraw(Order close, ClosingRoom left) {
         close.unsettledChildren().stream()
-                .filter(child ->
-                        child.intent().resting() && !child.state().ended() && left.getOrDefault(child.venue(), 0L) < 0)
-                .filter(child -> !liquidity.gateway(child).cancelling(child.id()))
-                .forEach(child -> liquidity.gateway(child).cancel(child.id()));
+                .filter(child -> child.intent().resting() && !child.state().ended() && left.isOverdrawn(child.venue()))
+                .forEach(this::withdraw);
     }
 
-    private Map<Long, Map<String, Long>> waitingBeside(Order order) {
-        return wantedByVenue.isEmpty() ? Map.of() : wantedByVenue.getOrDefault(PositionKey.of(order), Map.of());
+    private void withdraw(Child child) {
+        if (!liquidity.gateway(child).cancelling(child.id())) {
+            liquidity.gateway(child).cancel(child.id());
+        }
+    }
+
+    private Map<Long, Wanted> waitingBeside(Order order) {
+        return waitingIn.isEmpty() ? Map.of() : waitingIn.getOrDefault(PositionKey.of(order), Map.of());
     }
 
     private long room(PositionKey key, Terms terms, Book book) {
