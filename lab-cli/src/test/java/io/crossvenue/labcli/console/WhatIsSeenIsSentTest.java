@@ -331,8 +331,11 @@ class WhatIsSeenIsSentTest extends ConsoleFixture {
 
         CLUSTER.control(venue, "POST", "/events", Map.of("do", "venueCut"));
         browser.click("#cancel");
-        browser.sees("#detail-body", "Cancelling", "has not ended: up to 50 more may fill");
-        assertThat(browser.texts("#detail-body").get(0)).doesNotContain("Cancelled");
+        browser.sees("#detail-body", "A cancel was asked for", "has not ended: up to 50 more may fill");
+        // It is paused once its venue has been silent for a second.
+        assertThat(browser.texts("#detail-body").get(0))
+                .containsPattern("Status (Cancelling|Paused)")
+                .doesNotContain("Cancelled");
         CLUSTER.setBook(venue, "C15", "", "0.35 50");
         CLUSTER.control(venue, "POST", "/events", Map.of("do", "undo"));
 
