@@ -29,6 +29,7 @@ import io.crossvenue.core.order.TimeInForce;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -190,6 +191,25 @@ class ClosingTest {
 
         assertThat(shard.order(close).stop()).isEqualTo(Stop.NOTHING_TO_CLOSE);
         assertThatThrownBy(() -> shard.submit(terms)).hasMessageContaining("T is not long of C on all venues together");
+    }
+
+    @Test
+    void aCloseIsPlannedForWhatAnEarlierOneThatGoesFirstLeaves() {
+        hold("first", "A", 100);
+        hold("second", "B", -40);
+        shard.a.shows(true, 4_000, 10);
+        shard.leader.submit(new OrderKey("U", "C", "claims"), sell(10, 3_000, TimeInForce.IOC, false), TestShard.NEW);
+        shard.commit();
+        long earlier = shard.submit(sell(50, 3_000, TimeInForce.IOC, true));
+        long later = shard.submit(sell(50, 3_000, TimeInForce.IOC, true));
+
+        shard.a.shows(true, 4_100, 500);
+        long last = shard.submit(sell(50, 3_000, TimeInForce.IOC, true));
+        shard.waitMillis(5);
+
+        assertThat(shard.events).doesNotContain(RoutingEvent.INTENT_REFUSED);
+        assertThat(Stream.of(earlier, later, last).map(this::sizesOut))
+                .containsExactly(List.of(50_00L), List.of(10_00L), List.of());
     }
 
     @Test
