@@ -147,10 +147,10 @@ groups:
           summary: "The ledger on {{ $labels.instance }} stopped a child that the planner proposed. Report it as a bug."
 
       - alert: RouterSurvivedABug
-        expr: crossvenue_events_total{event=~"RouterEvent.(PLAN|LEADER)_FAILED"} > 0
+        expr: crossvenue_events_total{event=~"RouterEvent.(PLAN|LEADER|WATCHER)_FAILED"} > 0
         labels: {severity: warn}
         annotations:
-          summary: "{{ $labels.instance }} has stopped an order or given up the lead after an error of its own. Report its log as a bug."
+          summary: "{{ $labels.instance }} has stopped an order, given up the lead or skipped a look at the desk after an error of its own. Report its log as a bug."
 
       - alert: HeapNearlyFull
         expr: jvm_gc_live_data_size_bytes{job="crossvenue"} / jvm_gc_max_data_size_bytes{job="crossvenue"} > 0.85

@@ -34,7 +34,7 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [Bounding stepping aside](stepping-aside-bounds.md)
 - [What a moving order may hold](what-a-move-holds.md)
 - [Icebergs, slices and stops](working-orders.md)
-- [The limit on daily loss](loss-limit.md)
+- [The limit on daily loss](loss-limit.md), and [its redesign](loss-by-leaders.md)
 
 ## Children and venues
 

@@ -1,5 +1,7 @@
 # The limit on daily loss
 
+This is the design of 0.7.0. [Most of it has been replaced](loss-by-leaders.md).
+
 ## The problem
 With `orderValue` at $600 and `position` at 1,000, a trader lost $2,400 in 20 round trips. Every limit bound one order or one position, and none a day.
 

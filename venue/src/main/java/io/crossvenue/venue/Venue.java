@@ -6,6 +6,7 @@ import io.crossvenue.platform.Host;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.platform.Network;
 import io.crossvenue.venue.account.Account;
+import io.crossvenue.venue.book.BestWatcher;
 import io.crossvenue.venue.book.Matcher;
 import io.crossvenue.venue.child.FinishedChildren;
 import io.crossvenue.venue.child.VenueChild;
@@ -127,6 +128,14 @@ public final class Venue {
 
     public void setBook(String symbol, OtherOrders orders) {
         givenBooks.set(contract(symbol), orders);
+    }
+
+    public void watchBest(BestWatcher watcher) {
+        feed.books()
+                .alsoTell((contract, bid, price, size) -> watcher.best(
+                        context.config().contractName(contract),
+                        feed.books().side(contract, true).othersBest(),
+                        feed.books().side(contract, false).othersBest()));
     }
 
     public void setFaults(Faults change) {

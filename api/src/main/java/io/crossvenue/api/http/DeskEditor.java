@@ -55,6 +55,10 @@ final class DeskEditor {
         return front.shards();
     }
 
+    long clockMicros() {
+        return front.clockMicros();
+    }
+
     /** Asks the shards about those of the contracts whose listings differ from the desk's. */
     CompletableFuture<?> checkListings(Desk basis, List<Contract> contracts) {
         return front.checkListings(contracts.stream()

@@ -4,6 +4,7 @@ import io.crossvenue.api.json.DeskJson;
 import io.crossvenue.api.json.JsonFields;
 import io.crossvenue.api.json.TradingDayJson;
 import io.crossvenue.config.LimitsEntry;
+import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.DeskStop;
@@ -33,14 +34,22 @@ final class RiskCalls {
     CompletableFuture<HttpAnswer> setLimits(HttpCall call) {
         JsonFields body = call.body(DESK_FIELDS);
         Limits old = editor.desk().limits();
-        return setLimits(call, "", DeskJson.changedLimits(body, old).with(TradingDayJson.changed(body, old.day())))
+        return setLimits(
+                        call,
+                        "",
+                        DeskJson.changedLimits(body, old)
+                                .with(TradingDayJson.changed(body, old.day(), editor.clockMicros())))
                 .thenApply(desk -> HttpAnswer.ok(desk.limits(), DeskJson::deskLimits));
     }
 
     CompletableFuture<HttpAnswer> setTraderLimits(HttpCall call) {
         Trader trader = TraderCalls.named(call, editor.desk());
-        return setLimits(call, trader.name(), DeskJson.changedLimits(call.body(LimitsEntry.NAMES), trader.limits()))
-                .thenApply(desk -> TraderCalls.answer(call, desk));
+        JsonFields body = call.body(LimitsEntry.NAMES);
+        Limits limits = DeskJson.changedLimits(body, trader.limits());
+        Refusal.require(
+                !trader.broker() || !body.has("dailyLoss") || limits.dailyLossMicros() == 0,
+                "dailyLoss does not apply to a broker");
+        return setLimits(call, trader.name(), limits).thenApply(desk -> TraderCalls.answer(call, desk));
     }
 
     private CompletableFuture<Desk> setLimits(HttpCall call, String trader, Limits limits) {
@@ -73,6 +82,6 @@ final class RiskCalls {
 
     private static long liftedAtMicros(Desk desk, Kill kill) {
         Trader trader = kill.scope() == Kill.Scope.TRADER ? desk.trader(kill.name()) : null;
-        return trader == null || trader.loss() == null ? 0 : trader.loss().liftedAtMicros();
+        return trader == null ? 0 : trader.lossCount().liftedAtMicros();
     }
 }

@@ -75,6 +75,10 @@ public final class ChangeSummary {
                     counts.what(),
                     counts.rows(),
                     step -> step.trader() + " from " + Words.time(step.after().sinceMicros()));
+        } else if (change instanceof DeskChange.BreachLossLimits all) {
+            return all.rows().size() == 1
+                    ? of(all.rows().get(0))
+                    : some(all.what(), all.rows(), DeskChange.BreachLossLimit::trader);
         } else if (change instanceof DeskChange.BreachLossLimit breach) {
             return "found " + breach.trader() + " past the limit on daily loss, with a loss of "
                     + Dollars.moneyText(breach.count().breachMicros());

@@ -13,7 +13,7 @@ public final class TradingDayJson {
     private TradingDayJson() {}
 
     /** What is left out stays as it is. */
-    public static TradingDay changed(JsonFields body, TradingDay old) {
+    public static TradingDay changed(JsonFields body, TradingDay old, long nowMicros) {
         int minute = old.startMinute();
         if (body.has("dayStarts")) {
             String time = body.text("dayStarts");
@@ -25,7 +25,7 @@ public final class TradingDayJson {
         Refusal.require(
                 !body.has("zone") || ZoneId.getAvailableZoneIds().contains(zone),
                 "zone must be the name of a time zone, such as America/New_York or UTC");
-        return new TradingDay(minute, zone);
+        return old.changedTo(minute, zone, nowMicros);
     }
 
     static void write(JsonOut out, TradingDay day) {

@@ -16,6 +16,7 @@ import java.util.Objects;
  * @param atMicros 0 until the desk has booked it
  * @param carried it gives a venue and a cost to size that an upgrade carried over, and so leaves the total as it is
  * @param account the customer, if the trader is a broker; else empty
+ * @param tradedMicros the time of the fill that it stands for, or 0
  */
 public record Adjustment(
         String id,
@@ -29,7 +30,8 @@ public record Adjustment(
         String by,
         long atMicros,
         boolean carried,
-        String account) {
+        String account,
+        long tradedMicros) {
     private static final int NOTE_LENGTH_MAX = 300;
 
     /** An undo's id is that of its adjustment with this ending, which no operator's id can have. So each is undone only once. */
@@ -37,6 +39,22 @@ public record Adjustment(
 
     public Adjustment {
         account = Objects.requireNonNullElse(account, ""); // Releases up to 0.6.0 stored none.
+    }
+
+    public Adjustment(
+            String id,
+            String trader,
+            String contract,
+            String venue,
+            long size,
+            int price,
+            long feeMicros,
+            String note,
+            String by,
+            long atMicros,
+            boolean carried,
+            String account) {
+        this(id, trader, contract, venue, size, price, feeMicros, note, by, atMicros, carried, account, 0);
     }
 
     public Adjustment(
@@ -82,13 +100,37 @@ public record Adjustment(
         Refusal.require(
                 !isUndo(), "an undo cannot be undone; to have the adjustment back, book it again under a new id");
         return new Adjustment(
-                undoId(id), trader, contract, venue, -size, price, -feeMicros, "", operator, 0, carried, account);
+                undoId(id),
+                trader,
+                contract,
+                venue,
+                -size,
+                price,
+                -feeMicros,
+                "",
+                operator,
+                0,
+                carried,
+                account,
+                tradedMicros);
     }
 
     /** The same trade, to be booked under another id. */
     Adjustment repeated(String newId, String operator) {
         return new Adjustment(
-                newId, trader, contract, venue, size, price, feeMicros, note, operator, 0, carried, account);
+                newId,
+                trader,
+                contract,
+                venue,
+                size,
+                price,
+                feeMicros,
+                note,
+                operator,
+                0,
+                carried,
+                account,
+                tradedMicros);
     }
 
     static String undoId(String id) {
@@ -115,11 +157,28 @@ public record Adjustment(
     }
 
     public boolean sameTermsAs(Adjustment other) {
-        return booked("", 0).equals(other.booked("", 0));
+        return booked("", 0).tradedAt(0).equals(other.booked("", 0).tradedAt(0));
     }
 
     Adjustment booked(String operator, long micros) {
         return new Adjustment(
-                id, trader, contract, venue, size, price, feeMicros, note, operator, micros, carried, account);
+                id,
+                trader,
+                contract,
+                venue,
+                size,
+                price,
+                feeMicros,
+                note,
+                operator,
+                micros,
+                carried,
+                account,
+                tradedMicros);
+    }
+
+    public Adjustment tradedAt(long micros) {
+        return new Adjustment(
+                id, trader, contract, venue, size, price, feeMicros, note, by, atMicros, carried, account, micros);
     }
 }

@@ -92,8 +92,12 @@ public final class Desk {
         if (unsaved.isEmpty()) {
             return base;
         }
-        Desk stopped = base.copy();
-        unsaved.forEach(stop -> stopped.apply(stop.effectOn(base), 0));
+        int inForce = unsaved.size() >= stops.size()
+                        && unsaved.subList(0, stops.size()).equals(stops)
+                ? stops.size()
+                : 0;
+        Desk stopped = inForce == 0 ? base.copy() : copy();
+        unsaved.subList(inForce, unsaved.size()).forEach(stop -> stopped.apply(stop.effectOn(base), 0));
         stopped.stops = unsaved;
         stopped.saved = base;
         return stopped;
@@ -370,17 +374,20 @@ public final class Desk {
         return roster.equals(other.roster);
     }
 
+    /** Those that were added or changed since the other desk. It is quick if they are few. */
+    public List<Trader> tradersChangedSince(Desk other) {
+        return roster.byName.changedSince(other.roster.byName);
+    }
+
     /** The traders whose breach of the limit on daily loss the earlier desk does not have. */
     public List<Trader> breachedSince(Desk earlier) {
-        return hasSameTradersAs(earlier)
-                ? List.of()
-                : traders().stream()
-                        .filter(trader -> trader.breachedAtMicros() != 0)
-                        .filter(trader -> {
-                            Trader before = earlier.trader(trader.name());
-                            return before == null || before.breachedAtMicros() != trader.breachedAtMicros();
-                        })
-                        .toList();
+        return tradersChangedSince(earlier).stream()
+                .filter(trader -> trader.breachedAtMicros() != 0)
+                .filter(trader -> {
+                    Trader before = earlier.trader(trader.name());
+                    return before == null || before.breachedAtMicros() != trader.breachedAtMicros();
+                })
+                .toList();
     }
 
     public @Nullable Trader traderWithKeyHash(String keyHash) {
@@ -417,6 +424,19 @@ public final class Desk {
         }
         // The desk's message rate is meant for one person or program, and a broker speaks for many.
         return known.limits().orElse(known.broker() ? limits.forBrokers() : limits);
+    }
+
+    /** The limit on daily loss that applies, or 0. */
+    public long dailyLossOf(@Nullable Trader trader) {
+        return trader == null || trader.broker()
+                ? 0
+                : trader.limits().orElse(limits).dailyLossMicros();
+    }
+
+    /** See {@link TradingDay#startAt}. It is 0 on the desk's first day, before which there was no profit or loss. */
+    public long dayStartAt(long nowMicros) {
+        long startMicros = limits.day().startAt(nowMicros);
+        return startMicros <= history.foundedMicros() ? 0 : startMicros;
     }
 
     public boolean isBroker(String trader) {

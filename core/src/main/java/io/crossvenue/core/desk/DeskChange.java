@@ -139,9 +139,27 @@ public sealed interface DeskChange {
     record SetLimits(String trader, Limits limits) implements DeskChange {}
 
     /** Only routers write it. It does nothing if a breach is in force, or if one has been lifted since this count began. */
-    record BreachLossLimit(String trader, LossCount count) implements DeskChange {}
+    record BreachLossLimit(String trader, LossCount count) implements DeskChange {
+        public boolean isNewsTo(Desk desk) {
+            Trader known = desk.trader(trader);
+            return known != null && known.canBreach(count);
+        }
+    }
 
-    /** Where traders' daily losses count from. Only routers write it. */
+    /** The breaches that one check has found. */
+    record BreachLossLimits(List<BreachLossLimit> rows) implements DeskChange, OfRows<BreachLossLimit> {
+        @Override
+        public DeskChange with(List<BreachLossLimit> others) {
+            return new BreachLossLimits(others);
+        }
+
+        @Override
+        public String what() {
+            return "breaches of the limit on daily loss";
+        }
+    }
+
+    /** Only in logs of release 0.7.0, which kept in the desk where traders' daily losses count from. */
     record CountLosses(List<LossCount.Step> rows) implements DeskChange, OfRows<LossCount.Step> {
         @Override
         public DeskChange with(List<LossCount.Step> others) {

@@ -25,8 +25,12 @@ public record DeskStop(long token, String by, ChangeDate date, int seenRevision,
     /** Whether a shard may take this change by itself: it only ever stops something, whatever else has happened. */
     public static boolean fits(DeskChange change) {
         return change instanceof DeskChange.RevokeKey
-                || change instanceof DeskChange.BreachLossLimit
+                || isBreach(change)
                 || (change instanceof DeskChange.SetKill set && set.on());
+    }
+
+    public static boolean isBreach(DeskChange change) {
+        return change instanceof DeskChange.BreachLossLimits || change instanceof DeskChange.BreachLossLimit;
     }
 
     /** The stops with one more. Of two for the same thing, the later does all that the earlier would. */
@@ -70,6 +74,8 @@ public record DeskStop(long token, String by, ChangeDate date, int seenRevision,
     private boolean isNamedIn(Desk desk) {
         if (change instanceof DeskChange.BreachLossLimit breach) {
             return desk.trader(breach.trader()) != null;
+        } else if (change instanceof DeskChange.BreachLossLimits all) {
+            return all.rows().stream().allMatch(breach -> desk.trader(breach.trader()) != null);
         }
         return change instanceof DeskChange.SetKill set
                 ? desk.knows(set.kill())
@@ -78,6 +84,9 @@ public record DeskStop(long token, String by, ChangeDate date, int seenRevision,
 
     /** What is left of it after the changes that were asked for later. It is nothing while the desk lacks its name. */
     DeskChange effectOn(Desk desk) {
+        if (change instanceof DeskChange.BreachLossLimits) {
+            return change;
+        }
         Stream<Revision> later = desk.past().after(seenRevision).stream()
                 .filter(revision -> revision.dated().earliestMicros() > date.latestMicros())
                 .filter(revision -> !revision.by().equals(REPAIR));

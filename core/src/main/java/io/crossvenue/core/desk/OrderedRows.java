@@ -6,6 +6,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable map from names to rows, in the order in which the names were first given. An edit costs only what it changes. */
@@ -35,6 +36,15 @@ final class OrderedRows<V> {
     /** A view, which costs nothing until it is read. */
     Collection<V> values() {
         return byPlace.values();
+    }
+
+    /** The rows that the other map lacks or has with other values, in their order. It is quick if they are few. */
+    List<V> changedSince(OrderedRows<V> other) {
+        return byName.differences(other.byName).stream()
+                .flatMap(name -> Stream.ofNullable(places.get(name)))
+                .sorted()
+                .flatMap(place -> Stream.ofNullable(byPlace.get(place)))
+                .toList();
     }
 
     /** Of two rows with one name, the later wins. */

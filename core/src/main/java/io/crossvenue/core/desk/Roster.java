@@ -87,6 +87,12 @@ final class Roster {
         } else if (change instanceof DeskChange.BreachLossLimit breach) {
             Trader trader = Desk.known("trader", this::named, breach.trader());
             return trader.canBreach(breach.count()) ? with(List.of(trader.withLoss(breach.count()))) : this;
+        } else if (change instanceof DeskChange.BreachLossLimits all) {
+            return with(all.rows().stream()
+                    .flatMap(breach -> Stream.ofNullable(named(breach.trader()))
+                            .filter(trader -> trader.canBreach(breach.count()))
+                            .map(trader -> trader.withLoss(breach.count())))
+                    .toList());
         }
         return this;
     }

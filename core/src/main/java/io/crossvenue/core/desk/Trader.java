@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param keyHashes SHA-256 of each valid key, in hex; with none, nobody can act as this trader
  * @param payForSpeed the price that applies to each of this trader's orders that gives none of its own
- * @param loss null until a limit on its daily loss has been counted
+ * @param loss null until it has broken a limit on its daily loss
  */
 public record Trader(
         String name,
@@ -48,6 +48,10 @@ public record Trader(
     /** Whether this trader may read every order and the whole desk. */
     public boolean seesAll() {
         return role == Role.OPERATOR || role == Role.AUDITOR;
+    }
+
+    public LossCount lossCount() {
+        return loss == null ? LossCount.FIRST : loss;
     }
 
     /** When it broke its limit on daily loss; 0 unless that breach is in force. */

@@ -110,11 +110,15 @@ final class DeskRevisions {
     }
 
     private void sweepBreaches(Desk before, Desk next, boolean alerts, long atMicros) {
-        for (Trader breached : next.breachedSince(before)) {
-            ledger.sweeper().breached(breached.name());
-            if (alerts) {
-                ledger.alert(new Note(atMicros, "loss limit", breached.describeBreach()));
-            }
+        List<Trader> breached = next.breachedSince(before);
+        ledger.sweeper().breached(breached.stream().map(Trader::name).toList());
+        if (alerts
+                && breached.size() > DeskChanges.NAMED_ROWS_MAX
+                && ledger.rules().atLeast(LedgerRules.FROM_0_7_1)) {
+            String others = ". " + (breached.size() - 1) + " more traders are past theirs: see 'admin traders'";
+            ledger.alert(new Note(atMicros, "loss limit", breached.get(0).describeBreach() + others));
+        } else if (alerts) {
+            breached.forEach(trader -> ledger.alert(new Note(atMicros, "loss limit", trader.describeBreach())));
         }
     }
 

@@ -44,14 +44,24 @@ final class KillSweeper {
         String trader = cancel.orders().trader();
         if (ledger.orders().indexesOf(trader).openAbove(0, leaseOf(cancel)) != SortedLongs.NONE) {
             kills = kills.plus(new KillSweeps.Sweep(
-                    new Kill(Kill.Scope.TRADER, trader), "", 0, ledger.lastNumber(), cancel, false));
+                    new Kill(Kill.Scope.TRADER, trader), "", 0, ledger.lastNumber(), cancel, false, List.of()));
         }
     }
 
-    /** The trader has broken its limit on daily loss. */
-    void breached(String trader) {
-        kills = kills.plus(
-                new KillSweeps.Sweep(new Kill(Kill.Scope.TRADER, trader), "", 0, ledger.lastNumber(), null, true));
+    /** These traders have broken their limits on daily loss. They share a sweep, since every order is checked against each sweep. */
+    void breached(List<String> traders) {
+        if (!ledger.rules().atLeast(LedgerRules.FROM_0_7_1)) {
+            traders.forEach(
+                    trader -> kills = kills.plus(KillSweeps.Sweep.ofBreaches(List.of(trader), ledger.lastNumber())));
+            return;
+        }
+        List<String> withOrders = traders.stream()
+                .filter(trader -> ledger.orders().indexesOf(trader).openAbove(0, "") != SortedLongs.NONE)
+                .sorted()
+                .toList();
+        if (!withOrders.isEmpty()) {
+            kills = kills.plus(KillSweeps.Sweep.ofBreaches(withOrders, ledger.lastNumber()));
+        }
     }
 
     /** In older logs, a lapse looked through all its trader's orders. */

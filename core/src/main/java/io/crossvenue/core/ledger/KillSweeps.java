@@ -4,6 +4,7 @@ import io.crossvenue.core.cancel.MassCancel;
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Stop;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -26,6 +27,7 @@ public record KillSweeps(boolean sliced, List<Sweep> sweeps, boolean lossesSlice
      *
      * @param cancel null for a switch. Otherwise {@code kill} only names the trader, and this says which of its orders go.
      * @param lossLimit it is for a breach of that limit, and leaves the trader's closes
+     * @param laterTraders in order: those whose breaches it sweeps once it is through with this one
      */
     public record Sweep(
             Kill kill,
@@ -33,10 +35,23 @@ public record KillSweeps(boolean sliced, List<Sweep> sweeps, boolean lossesSlice
             long after,
             long through,
             @Nullable MassCancel cancel,
-            boolean lossLimit) {
+            boolean lossLimit,
+            List<String> laterTraders) {
+        public Sweep {
+            laterTraders = Objects.requireNonNullElse(laterTraders, List.of());
+        }
+
+        static Sweep ofBreaches(List<String> traders, long through) {
+            Kill first = new Kill(Kill.Scope.TRADER, traders.get(0));
+            return new Sweep(first, "", 0, through, null, true, traders.subList(1, traders.size()));
+        }
+
         boolean covers(Order order) {
             return cancel == null
-                    ? kill.covers(order.key())
+                    ? (kill.covers(order.key())
+                                    || Collections.binarySearch(
+                                                    laterTraders, order.key().trader())
+                                            >= 0)
                             && !(lossLimit && order.terms().options().reduceOnly())
                     : cancel.covers(order);
         }
@@ -46,11 +61,14 @@ public record KillSweeps(boolean sliced, List<Sweep> sweeps, boolean lossesSlice
         }
 
         private boolean sameJobAs(Sweep other) {
-            return kill.equals(other.kill) && Objects.equals(cancel, other.cancel) && lossLimit == other.lossLimit;
+            return kill.equals(other.kill)
+                    && Objects.equals(cancel, other.cancel)
+                    && lossLimit == other.lossLimit
+                    && laterTraders.equals(other.laterTraders);
         }
 
         private Sweep over(long newAfter, long newThrough) {
-            return new Sweep(kill, by, newAfter, newThrough, cancel, lossLimit);
+            return new Sweep(kill, by, newAfter, newThrough, cancel, lossLimit, laterTraders);
         }
     }
 
@@ -98,7 +116,7 @@ public record KillSweeps(boolean sliced, List<Sweep> sweeps, boolean lossesSlice
 
     /** A switch that is thrown again starts again, as its new sweep covers all that the old one did. */
     KillSweeps plus(Kill kill, String by, long through) {
-        return plus(new Sweep(kill, by, 0, through, null, false));
+        return plus(new Sweep(kill, by, 0, through, null, false, List.of()));
     }
 
     KillSweeps plus(Sweep added) {
@@ -114,7 +132,11 @@ public record KillSweeps(boolean sliced, List<Sweep> sweeps, boolean lossesSlice
     /** The first sweep has come this far. It goes to the back, so that a large one holds up no other. */
     KillSweeps advanced(long number) {
         Sweep first = sweeps.get(0);
-        Stream<Sweep> rest = number >= first.through ? Stream.of() : Stream.of(first.over(number, first.through));
+        Stream<Sweep> rest = number < first.through
+                ? Stream.of(first.over(number, first.through))
+                : first.laterTraders.isEmpty()
+                        ? Stream.of()
+                        : Stream.of(Sweep.ofBreaches(first.laterTraders, first.through));
         return new KillSweeps(
                 sliced, Stream.concat(sweeps.stream().skip(1), rest).toList(), lossesSliced);
     }

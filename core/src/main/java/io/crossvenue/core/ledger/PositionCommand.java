@@ -5,6 +5,7 @@ import io.crossvenue.core.order.Holding;
 import io.crossvenue.core.order.Note;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.Side;
+import io.crossvenue.core.position.LossBook;
 import io.crossvenue.core.position.PositionState;
 import io.crossvenue.core.position.Positions;
 import java.util.List;
@@ -44,6 +45,15 @@ public sealed interface PositionCommand extends Command {
         @Override
         public boolean applyTo(Ledger ledger, long atMicros) {
             return ledger.positions().settlements.age(keptMicros, atMicros);
+        }
+    }
+
+    /** Marks, and the profits from which traders' daily losses count. */
+    record KeepLosses(LossBook.Rows rows) implements PositionCommand {
+        @Override
+        public boolean applyTo(Ledger ledger, long atMicros) {
+            ledger.positions().keepLosses(rows);
+            return true;
         }
     }
 

@@ -211,6 +211,10 @@ public final class PositionBookings {
         if (!positions.isOfShard(desk, adjustment.contract())) {
             return;
         }
+        if (positions.losses != null) {
+            positions.losses =
+                    positions.losses.adjusted(adjustment, sign, desk.ends().lastResults(adjustment.contract()));
+        }
         Booking trade = Booking.of(adjustment);
         Posting posting = (sign > 0) != adjustment.isUndo()
                 ? Posting.of(trade)

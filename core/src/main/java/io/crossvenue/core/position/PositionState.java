@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param settlements the rows that the ledger holds, oldest first
  * @param settlementsEnd null until the shard makes settlements
  * @param customers in the order of their names
+ * @param losses null under the rules of releases up to 0.7.0
  */
 public record PositionState(
         @Nullable Start start,
@@ -35,7 +36,8 @@ public record PositionState(
         FreedPositions freed,
         AfterPicks afterPicks,
         List<OfCustomer> customers,
-        List<Sweep> sweeps) {
+        List<Sweep> sweeps,
+        LossBook.@Nullable Rows losses) {
     public static final PositionState NONE = new PositionState(
             null,
             List.of(),
@@ -51,7 +53,8 @@ public record PositionState(
             FreedPositions.NONE,
             AfterPicks.NONE,
             List.of(),
-            List.of());
+            List.of(),
+            null);
 
     public PositionState {
         customers = Objects.requireNonNullElse(customers, List.of());
@@ -140,7 +143,11 @@ public record PositionState(
 
     /** With the view's rows. */
     PositionState with(
-            PositionView view, List<OlderTrades.Row> older, FreedPositions withRows, List<SettlementPage> pages) {
+            PositionView view,
+            List<OlderTrades.Row> older,
+            FreedPositions withRows,
+            List<SettlementPage> pages,
+            @Nullable LossBook book) {
         List<OfTrader> all = new ArrayList<>();
         new TreeMap<>(view.traders)
                 .forEach((trader, own) -> all.add(new OfTrader(trader, own.contracts(), own.rows(), own.retired())));
@@ -159,7 +166,8 @@ public record PositionState(
                 withRows,
                 afterPicks,
                 view.customers.stored(),
-                sweeps);
+                sweeps,
+                book == null ? null : book.rows());
     }
 
     /** With other values for the two parts that can have millions of rows. */
@@ -179,6 +187,7 @@ public record PositionState(
                 freed,
                 afterPicks,
                 otherCustomers,
-                sweeps);
+                sweeps,
+                losses);
     }
 }

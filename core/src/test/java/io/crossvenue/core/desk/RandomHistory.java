@@ -66,11 +66,18 @@ final class RandomHistory {
         if (trader.breachedAtMicros() != 0) {
             return new DeskChange.SetKill(new Kill(Kill.Scope.TRADER, name), false);
         }
-        LossCount count = (trader.loss() == null ? LossCount.FIRST : trader.loss())
-                .from(atMicros, List.of((long) random.nextInt(99)), List.of());
-        return random.nextBoolean()
-                ? new DeskChange.BreachLossLimit(name, count.breached(atMicros, 1L + random.nextInt(99)))
-                : new DeskChange.CountLosses(List.of(new LossCount.Step(name, trader.loss(), count)));
+        LossCount count = new LossCount(
+                atMicros,
+                List.of((long) random.nextInt(99)),
+                0,
+                0,
+                trader.lossCount().liftedAtMicros());
+        if (!random.nextBoolean()) {
+            return new DeskChange.CountLosses(List.of(new LossCount.Step(name, trader.loss(), count)));
+        }
+        long lossMicros = 1L + random.nextInt(99);
+        DeskChange.BreachLossLimit breach = new DeskChange.BreachLossLimit(name, count.breached(atMicros, lossMicros));
+        return lossMicros % 2 == 0 ? breach : new DeskChange.BreachLossLimits(List.of(breach));
     }
 
     private DeskChange drawSetting(Desk desk, long atMicros) {

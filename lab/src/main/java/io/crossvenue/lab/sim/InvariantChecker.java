@@ -68,6 +68,7 @@ final class InvariantChecker {
     /** Simulated venues never lie, so the router can only reach these branches by a mistake of its own. */
     static final List<Enum<?>> BUGS = List.of(
             RouterEvent.CALL_FAILED,
+            RouterEvent.WATCHER_FAILED,
             RouterEvent.PLAN_FAILED,
             RouterEvent.LEADER_FAILED,
             RouterEvent.PROPOSAL_REFUSED,

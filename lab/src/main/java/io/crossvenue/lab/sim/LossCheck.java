@@ -10,14 +10,11 @@ import io.crossvenue.core.desk.TradingDay;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Stop;
-import io.crossvenue.core.position.Valuation;
 import io.crossvenue.lab.audit.Violations;
 import io.crossvenue.lab.scenario.Scenario;
 import io.crossvenue.router.front.Front;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -30,10 +27,10 @@ import org.jspecify.annotations.Nullable;
  * Judges the limit on daily loss once the traders have left. It then lifts every breach, so that later stories can trade.
  *
  * <ul>
- *   <li>{@code breach-missed}: A trader's positions, whose cash, fees and sizes the audit compares with the venues' records,
- *       showed a loss over the limit for three seconds, and no breach is in force.
+ *   <li>{@code breach-missed}: By the venues' records and true prices, a trader had surely lost more than the limit for three
+ *       seconds, and no breach is in force.
  *   <li>{@code breach-invented}: An order was stopped for a breach that the desk never had, a broker was found in breach,
- *       or the loss that was found is within the limit.
+ *       or the loss that was found is within the limit, or is more than its fills and the true prices allow.
  *   <li>{@code breach-ignored}: A shard took an order that is not a close after it had stopped another of that trader's for
  *       the breach.
  * </ul>
@@ -45,8 +42,7 @@ final class LossCheck {
         TRADER_WITHIN_THE_LIMIT
     }
 
-    private static final int LOOKS = 30;
-    private static final Duration BETWEEN_LOOKS = Duration.ofMillis(100);
+    private static final Duration LOOK = Duration.ofSeconds(3);
     private static final Duration PATIENCE = Duration.ofSeconds(30);
     private static final long RETRY_NS = 100_000_000;
     private static final Limits OUT_OF_REACH =
@@ -54,10 +50,12 @@ final class LossCheck {
 
     private final AfterTrading after;
     private final Violations violations;
+    private final TrueLosses truth;
     private final Judge judge;
     private final List<String> traders;
 
-    LossCheck(AfterTrading after, Violations violations) {
+    LossCheck(AfterTrading after, TrueLosses truth, Violations violations) {
+        this.truth = truth;
         this.after = after;
         this.violations = violations;
         judge = new Judge(
@@ -71,7 +69,8 @@ final class LossCheck {
     }
 
     void check(List<Order> heard) {
-        Map<String, Long> leastLosses = leastLosses();
+        truth.lookFromNow();
+        after.world().runFor(LOOK);
         Desk desk = ask(Front::confirmDesk);
         if (desk == null) {
             return;
@@ -81,8 +80,10 @@ final class LossCheck {
             List<Order> own = heard.stream()
                     .filter(order -> order.key().trader().equals(name))
                     .toList();
-            judge.trader(trader, leastLosses.getOrDefault(name, 0L), own);
-            if (!trader.broker()) {
+            judge.trader(trader, truth.atLeast(own, desk), truth.atMost(own, desk, judge.shardOf), own);
+        }
+        for (String name : traders) {
+            if (!desk.isBroker(name)) {
                 change(new DeskChange.SetLimits(name, OUT_OF_REACH));
                 change(new DeskChange.SetKill(new Kill(Kill.Scope.TRADER, name), false));
             }
@@ -91,8 +92,8 @@ final class LossCheck {
 
     /** Judges what has been read of one trader. */
     record Judge(long limitMicros, ToIntFunction<String> shardOf, Violations violations, Consumer<Happening> count) {
-        void trader(Trader trader, long leastLossMicros, List<Order> orders) {
-            LossCount loss = Objects.requireNonNullElse(trader.loss(), LossCount.FIRST);
+        void trader(Trader trader, long leastLossMicros, long mostLossMicros, List<Order> orders) {
+            LossCount loss = trader.lossCount();
             List<Order> stopped = orders.stream()
                     .filter(order -> order.stop() == Stop.LOSS_LIMIT)
                     .toList();
@@ -101,6 +102,11 @@ final class LossCheck {
             }
             if (loss.liftedAtMicros() != 0) {
                 return; // Turning its kill switch off began a count that its positions do not show.
+            }
+            if (loss.breachMicros() > mostLossMicros) {
+                violations.add(
+                        "breach-invented",
+                        trader.describeBreach() + ", and has lost at most " + Dollars.moneyText(mostLossMicros));
             }
             if (loss.breachedAtMicros() != 0) {
                 count.accept(Happening.TRADER_IN_BREACH);
@@ -122,27 +128,6 @@ final class LossCheck {
                     .filter(order -> !order.submitted().options().reduceOnly())
                     .forEach(order -> violations.add("breach-ignored", order.id() + " came after " + stopped.id()));
         }
-    }
-
-    /** A position with no mark leaves its trader's loss unknown, which counts as 0. */
-    private Map<String, Long> leastLosses() {
-        Map<String, Long> least = new HashMap<>();
-        for (int look = 0; look < LOOKS; look++) {
-            for (String trader : traders) {
-                Front.PositionPage page = ask(front ->
-                        front.positions(trader, "", "", after.scenario().allContracts()));
-                if (page == null) {
-                    return Map.of();
-                }
-                long loss = -page.retired().realizedMicros();
-                for (Valuation row : page.rows()) {
-                    loss -= row.realizedMicros() + row.unrealizedMicros();
-                }
-                least.merge(trader, page.rows().stream().anyMatch(row -> row.unmarked() > 0) ? 0 : loss, Math::min);
-            }
-            after.world().runFor(BETWEEN_LOOKS);
-        }
-        return least;
     }
 
     private void change(DeskChange change) {

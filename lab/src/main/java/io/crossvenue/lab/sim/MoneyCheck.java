@@ -7,6 +7,7 @@ import io.crossvenue.core.order.Fill;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Restatement;
 import io.crossvenue.lab.audit.Violations;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,21 +50,29 @@ final class MoneyCheck {
 
     private void check(Order order, Child child, Violations violations) {
         List<Execution> record = venues.executionsOf(order, child);
-        Map<String, Execution> standing = new HashMap<>();
         for (Execution each : record) {
             Restatement how = each.restatement();
             if ((how == null ? each.venueAtMicros() : how.venueAtMicros()) > dueMicros) {
                 return;
             }
-            standing.compute(each.execId(), (id, old) -> how != null && how.bust() ? null : each);
         }
-        Totals theirs = Totals.of(standing.values().stream());
+        Totals theirs = Totals.of(standing(record).stream());
         Totals ours = Totals.of(order.netFills().stream()
                 .filter(fill -> fill.childId().equals(child.id()))
                 .map(MoneyCheck::figures));
         if (!ours.equals(theirs)) {
             violations.add("wrong-money", child.id() + " shows " + ours + ", but its venue has " + theirs);
         }
+    }
+
+    /** What is left of a venue's record of a child after its corrections. */
+    static Collection<Execution> standing(List<Execution> record) {
+        Map<String, Execution> standing = new HashMap<>();
+        for (Execution each : record) {
+            Restatement how = each.restatement();
+            standing.compute(each.execId(), (id, old) -> how != null && how.bust() ? null : each);
+        }
+        return standing.values();
     }
 
     private static Execution figures(Fill fill) {

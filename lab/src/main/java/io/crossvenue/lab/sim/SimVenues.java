@@ -17,6 +17,7 @@ import io.crossvenue.platform.Disk;
 import io.crossvenue.router.RouterSettings;
 import io.crossvenue.venue.Venue;
 import io.crossvenue.venue.VenueStats;
+import io.crossvenue.venue.book.BestWatcher;
 import io.crossvenue.venue.config.SettingsChange;
 import io.crossvenue.venue.config.VenueConfig;
 import io.crossvenue.venue.config.VenueEvent;
@@ -125,6 +126,10 @@ final class SimVenues {
         return venues.values().stream()
                 .flatMap(running -> running.venue.cancelledByHand(enteredByMicros).stream())
                 .toList();
+    }
+
+    void watchBest(BestWatcher watcher) {
+        venues.values().forEach(running -> running.venue.watchBest(watcher));
     }
 
     void setCash(String name, BigDecimal dollars) {

@@ -28,6 +28,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One scenario, played by the real routers, venues and traders on a seeded world, and then audited. */
 public final class Simulation {
@@ -52,6 +53,7 @@ public final class Simulation {
     private final Loop desk;
     private final Reopener reopener;
     private final MoneyEvents money;
+    private final @Nullable TrueLosses losses;
     private final FaultRecord faults;
     private BooleanSupplier operatorIsDone = () -> true;
 
@@ -72,6 +74,7 @@ public final class Simulation {
         rareFaults = new RareFaults(world, cluster, faults, setup, story::add);
         restore = new Restore(world, desk, cluster, checker);
         reopener = new Reopener(world, desk, cluster, story::add);
+        losses = setup.scenario().deskLimits().dailyLossMicros() == 0 ? null : new TrueLosses(cluster.venues);
         money = new MoneyEvents(world, desk, cluster, setup.scenario());
     }
 
@@ -124,10 +127,10 @@ public final class Simulation {
                 new SimPositions(desk, cluster, setup.scenario(), positions).record(world);
             }
         }
-        if (quiesced && setup.scenario().deskLimits().dailyLossMicros() != 0) {
+        if (quiesced && losses != null) {
             AfterTrading after = new AfterTrading(world, desk, cluster, setup.scenario(), story::add);
             after.eventually(operatorIsDone);
-            new LossCheck(after, checker.violations()).check(checker.ordersHeard());
+            new LossCheck(after, losses, checker.violations()).check(checker.ordersHeard());
             quiesced = quiesceAndInspect();
         }
         long retentionMillis = quiesced ? rareFaults.perhapsLowerRetention() : 0;

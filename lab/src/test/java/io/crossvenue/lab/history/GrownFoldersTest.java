@@ -173,8 +173,10 @@ class GrownFoldersTest {
     private void lose(String trader, String contract, long dollars) {
         long size = Sizes.of(10 * dollars);
         change(new DeskChange.Adjust(List.of(
-                new Adjustment("in" + dollars, trader, contract, "alder", size, 5_000, 0, "", "ops", 0),
-                new Adjustment("out" + dollars, trader, contract, "alder", -size, 4_000, 0, "", "ops", 0))));
+                new Adjustment("in" + dollars, trader, contract, "alder", size, 5_000, 0, "", "ops", 0)
+                        .tradedAt(routers.world.wallMicros()),
+                new Adjustment("out" + dollars, trader, contract, "alder", -size, 4_000, 0, "", "ops", 0)
+                        .tradedAt(routers.world.wallMicros()))));
         routers.runFor(3_000);
     }
 

@@ -2,15 +2,20 @@ package io.crossvenue.lab.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.desk.Adjustment;
 import io.crossvenue.core.desk.Contract;
+import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.desk.Limits;
+import io.crossvenue.core.desk.LossCount;
+import io.crossvenue.core.desk.Role;
 import io.crossvenue.core.desk.Trader;
 import io.crossvenue.core.desk.TradingDay;
 import io.crossvenue.core.money.Sizes;
+import io.crossvenue.core.order.Listing;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.core.order.OrderKey;
@@ -22,11 +27,18 @@ import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
 import io.crossvenue.lab.history.Routers.Node;
+import io.crossvenue.router.RouterEvent;
 import io.crossvenue.router.front.Front;
+import io.crossvenue.venue.config.Faults;
 import io.crossvenue.venue.config.OtherOrders;
+import io.crossvenue.venue.config.VenueEvent;
 import io.crossvenue.venue.config.VenueSettings;
 import java.math.BigDecimal;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -89,6 +101,264 @@ class LossLimitTest {
         routers.runFor(3_000);
 
         assertThat(routers.trade("after", 10).status()).isEqualTo(Status.FILLED);
+        assertThat(routers.ask(front -> front.health(0)).alerts())
+                .anyMatch(alert -> alert.text().contains("lacks the time zone Mars/Olympus"));
+    }
+
+    @Test
+    void aWatcherOfTheDeskThatThrowsHaltsNoRouter() {
+        routers.ask(front -> {
+            front.onDeskChange(() -> {
+                throw new IllegalStateException("planted");
+            });
+            return front.change("ops", new DeskChange.SetLimits("ann", LIMIT));
+        });
+
+        assertThat(routers.count(RouterEvent.WATCHER_FAILED)).isPositive();
+        assertThat(routers.trade("after", 10).status()).isEqualTo(Status.FILLED);
+    }
+
+    @Test
+    void aFollowerWithoutFeedsInventsNoLoss() {
+        limitAnn();
+        quote("0.29", "0.31");
+        routers.trade("first", 1);
+        routers.runFor(2_000);
+        routers.world.partition(routers.follower().machine, routers.world.machine("alder"));
+        quote("0.58", "0.60");
+
+        routers.trade("more", 10_000);
+        routers.runFor(3_000);
+
+        assertThat(isBreached()).isFalse();
+    }
+
+    @Test
+    void aListingThatIsBarredAsCrossedMovesNoMark() {
+        holdBesideBirch("0.14", "0.16", false);
+        change(new DeskChange.PutContracts(List.of(listedOn("alder", "birch"))));
+        routers.runFor(10_000);
+        assertThat(isBreached()).isFalse();
+
+        quote("0.43", "0.45");
+        assertThat(ann().loss().breachMicros()).isEqualTo(700_000_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norDoesAWideVenueWhileTheTightOneIsMissing(boolean halted) {
+        holdBesideBirch("0.05", "0.55", true);
+
+        routers.play(halted ? new VenueEvent.Halt(10.0) : new VenueEvent.FeedFreeze(10.0));
+        routers.runFor(15_000);
+
+        assertThat(isBreached()).isFalse();
+    }
+
+    @Test
+    void oneVenuesResultMarksWhatTheOtherHasYetToPay() {
+        holdBesideBirch("0.49", "0.53", true);
+        Terms sale = new Terms(
+                Side.SELL,
+                Outcome.YES,
+                Sizes.of(10_000),
+                4_900,
+                TimeInForce.IOC,
+                0,
+                OrderOptions.NONE.withVenues(List.of("birch")));
+        routers.ask(front -> front.submit(Routers.key("sale"), sale));
+        routers.runFor(2_000);
+
+        routers.play(new VenueEvent.Resolve("C0", BigDecimal.ZERO));
+        routers.runFor(3_000);
+
+        assertThat(isBreached()).isFalse();
+        lose("C0", 301);
+        assertThat(ann().loss().breachMicros()).isEqualTo(501_000_000);
+    }
+
+    @Test
+    void aSideThatIsShownBoundsTheMark() {
+        limitAnn();
+        quote("0.49", "0.51");
+        routers.trade("held", 10_000);
+        routers.runFor(2_000);
+
+        routers.offerAt("0.02");
+        routers.runFor(2_000);
+
+        assertThat(ann().loss().breachMicros()).isEqualTo(4_900_000_000L);
+    }
+
+    @Test
+    void aLateLimitAndANewLeaderGoByTheLastMark() {
+        quote("0.49", "0.51");
+        routers.trade("held", 10_000);
+        startADayInAMinute();
+        routers.runFor(62_000);
+        quote("0.09", "0.11");
+        routers.runFor(12_000);
+        routers.venue.loop().execute(() -> routers.venue.setBook("C0", new OtherOrders(List.of(), List.of())));
+        routers.leader().host.kill();
+        routers.awaitReady();
+
+        limitAnn();
+        routers.runFor(2_000);
+
+        assertThat(ann().loss().breachMicros()).isEqualTo(4_000_000_000L);
+    }
+
+    @Test
+    void aPositionWhoseCostIsUnknownCounts() {
+        limitAnn();
+        quote("0.49", "0.51");
+        routers.venue.loop().execute(() -> routers.venue.setFaults(busting(1)));
+        routers.trade("busted", 10);
+        routers.venue.loop().execute(() -> routers.venue.setFaults(busting(0)));
+        routers.ask(front -> front.submit(
+                Routers.key("sale"), new Terms(Side.SELL, Outcome.YES, Sizes.of(5), 4_000, TimeInForce.IOC, 0)));
+        for (int round = 0; round < 4; round++) {
+            OtherOrders ones = new OtherOrders(
+                    List.of(new OtherOrders.Order(new BigDecimal("0.49"), 100)),
+                    Collections.nCopies(3_001, new OtherOrders.Order(new BigDecimal("0.51"), 1)));
+            routers.venue.loop().execute(() -> routers.venue.setBook("C0", ones));
+            routers.runFor(200);
+            routers.trade("ones" + round, 3_000);
+        }
+        routers.await(() -> !routers.order("busted").corrections().isEmpty());
+        assertThat(routers.ask(front -> front.positions("ann", "", "", 1))
+                        .rows()
+                        .get(0)
+                        .uncosted())
+                .isOne();
+        assertThat(isBreached()).isFalse();
+
+        quote("0.39", "0.41");
+
+        assertThat(isBreached()).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"9000, true", "1000, true", "9000, false", "1000, false"})
+    void aPositionThatIsCarriedOverCountsFromItsFirstMark(int cost, boolean quoted) {
+        limitAnn();
+        routers.venue.loop().execute(() -> routers.venue.setBook("C0", new OtherOrders(List.of(), List.of())));
+        change(new DeskChange.PutContracts(List.of(
+                quoted
+                        ? listedOn("alder")
+                        : new Contract("C0", "", List.of(new Listing("alder", "none", Outcome.YES))))));
+        quote("0.49", "0.51");
+
+        change(new DeskChange.Adjust(
+                List.of(new Adjustment("old", "ann", "C0", "alder", Sizes.of(10_000), cost, 0, "", "ops", 0))));
+        routers.runFor(3_000);
+        change(new DeskChange.PutContracts(List.of(listedOn("alder"))));
+        routers.runFor(3_000);
+
+        assertThat(isBreached()).isFalse();
+        quote("0.43", "0.45");
+        assertThat(ann().loss().breachMicros()).isEqualTo(600_000_000);
+    }
+
+    @Test
+    void aBookedFillOfAnEarlierDayIsNoLossOfThisOne() {
+        limitAnn();
+        quote("0.49", "0.51");
+        long yesterday = routers.world.wallMicros();
+        startADayInAMinute();
+        routers.runFor(62_000);
+
+        change(new DeskChange.Adjust(
+                List.of(new Adjustment("old", "ann", "C0", "alder", Sizes.of(10_000), 9_000, 0, "", "ops", 0)
+                        .tradedAt(yesterday))));
+        routers.runFor(2_000);
+
+        assertThat(isBreached()).isFalse();
+    }
+
+    @Test
+    void aNewStartOfTheDayForgetsNoLoss() {
+        limitAnn();
+        routers.runFor(61_000);
+        lose("C0", 400);
+        long nowMicros = routers.world.wallMicros();
+        TradingDay later =
+                TradingDay.MIDNIGHT_UTC.changedTo((int) (nowMicros / 60_000_000 % (24 * 60)), "UTC", nowMicros);
+
+        change(new DeskChange.SetLimits("", Limits.DEFAULT.with(later)));
+        routers.runFor(2_000);
+        lose("C0", 101);
+
+        assertThat(ann().loss().breachMicros()).isEqualTo(501_000_000);
+    }
+
+    @Test
+    void theOpeningThatRelease070KeptInTheDeskHolds() {
+        lose("C0", 300);
+        startADayInAMinute();
+        long dayMicros = (routers.world.wallMicros() / 60_000_000 + 1) * 60_000_000;
+        LossCount stored = new LossCount(dayMicros, List.of(100_000_000L), 0, 0, 0);
+        change(new DeskChange.CountLosses(List.of(new LossCount.Step("ann", null, stored))));
+        routers.runFor(62_000);
+        limitAnn();
+
+        lose("C0", 101);
+
+        assertThat(ann().loss().breachMicros()).isEqualTo(501_000_000);
+    }
+
+    @Test
+    void aDayBeginsWithNoRevisionOfTheDesk() {
+        addTradersWhoHold(600);
+        startADayInAMinute();
+        int revision = routers.ask(Front::confirmDesk).revision();
+
+        routers.runFor(65_000);
+
+        assertThat(routers.ask(Front::confirmDesk).revision()).isEqualTo(revision);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {120, 1_200})
+    void manyBreachesTakeFewRevisions(int traders) {
+        addTradersWhoHold(traders);
+        change(new DeskChange.SetLimits("", LIMIT));
+        for (int trader = 0; trader < traders; trader += 10) {
+            OrderKey key = new OrderKey("T" + trader, "C0", "bid");
+            routers.ask(front -> front.submit(key, Routers.RESTING));
+        }
+        int revision = routers.ask(Front::confirmDesk).revision();
+
+        quote("0.43", "0.45");
+        routers.runFor(2_000);
+
+        Desk desk = routers.ask(Front::confirmDesk);
+        assertThat(desk.traders())
+                .filteredOn(trader -> trader.breachedAtMicros() != 0)
+                .hasSize(traders);
+        assertThat(desk.revision() - revision).isLessThanOrEqualTo(routers.nodes.size() * (1 + traders / 499));
+        assertThat(routers.liveAtVenue()).isZero();
+    }
+
+    @Test
+    void manyBreachesLeaveRoomForAKillWhileShard0IsAway() {
+        String contract = holdOnShard(1);
+        addTradersWhoHold(600, contract);
+        change(new DeskChange.SetLimits("", LIMIT));
+        routers.runFor(6_000);
+        routers.majorityOnlyOf(0).forEach(node -> node.host.kill());
+        routers.runFor(3_000);
+        quote(contract, "0.43", "0.45");
+        routers.runFor(2_000);
+
+        Kill kill = new Kill(Kill.Scope.TRADER, "T0");
+        var unused = routers.send(front -> front.change("ops", new DeskChange.SetKill(kill, true)));
+        routers.runFor(2_000);
+
+        assertThat(routers.ask(front -> front.health(1)).kills()).contains(kill);
+        assertThat(routers.ask(Front::confirmDesk).traders())
+                .filteredOn(trader -> trader.breachedAtMicros() != 0)
+                .hasSize(601);
     }
 
     @Test
@@ -337,8 +607,9 @@ class LossLimitTest {
         assertThat(ann().loss().breachMicros()).isEqualTo(501_000_000);
     }
 
-    @Test
-    void norIsItIfTheFeedsComeLate() {
+    @ParameterizedTest
+    @ValueSource(longs = {3_000, 25_000})
+    void norIsItIfTheFeedsComeLate(long lateMillis) {
         String held = holdOnShard(1);
         startADayInAMinute();
         routers.runFor(12_000);
@@ -347,7 +618,7 @@ class LossLimitTest {
         routers.runFor(62_000);
         routers.nodes.forEach(node -> routers.world.partition(node.machine, routers.world.machine("alder")));
         routers.nodes.forEach(Node::start);
-        routers.runFor(3_000);
+        routers.runFor(lateMillis);
         routers.world.healAll();
         routers.runFor(15_000);
 
@@ -371,8 +642,8 @@ class LossLimitTest {
 
     /** Nobody knows on which side of the day's start its price moved. */
     @ParameterizedTest
-    @CsvSource({"0.55, 0.57, 501000000", "0.46, 0.48, 801000000"})
-    void aShardThatIsAwayAsADayBeginsBringsBackItsLossButNoGain(String bid, String ask, long lossMicros) {
+    @CsvSource({"0.55, 0.57", "0.46, 0.48"})
+    void aShardThatIsAwayAsADayBeginsCountsFromItsReturn(String bid, String ask) {
         String held = holdOnShard(1);
         startADayInAMinute();
         routers.runFor(2_000);
@@ -385,7 +656,7 @@ class LossLimitTest {
 
         lose(contractOn(0), 501);
 
-        assertThat(ann().loss().breachMicros()).isEqualTo(lossMicros);
+        assertThat(ann().loss().breachMicros()).isEqualTo(501_000_000);
     }
 
     @Test
@@ -422,6 +693,54 @@ class LossLimitTest {
         return contract;
     }
 
+    /** Ann is limited, and has bought 10,000 on alder at 0.51, where 0.49 is bid. */
+    private void holdBesideBirch(String bid, String ask, boolean listed) {
+        routers = Routers.withBirch(1, 1);
+        change(new DeskChange.PutContracts(List.of(listed ? listedOn("alder", "birch") : listedOn("alder"))));
+        routers.birch.loop().execute(() -> routers.birch.setBook("C0", book(bid, ask)));
+        limitAnn();
+        quote("0.49", "0.51");
+        routers.trade("held", 10_000);
+        routers.runFor(2_000);
+    }
+
+    private static Contract listedOn(String... venues) {
+        return new Contract(
+                "C0",
+                "",
+                Stream.of(venues)
+                        .map(venue -> new Listing(venue, "C0", Outcome.YES))
+                        .toList());
+    }
+
+    private void addTradersWhoHold(int count) {
+        addTradersWhoHold(count, "C0");
+    }
+
+    /** Each holds 10,000 at 0.50. */
+    private void addTradersWhoHold(int count, String contract) {
+        quote(contract, "0.49", "0.51");
+        List<String> names =
+                IntStream.range(0, count).mapToObj(number -> "T" + number).toList();
+        change(new DeskChange.PutTraders(names.stream()
+                .map(name -> new Trader(name, Role.TRADER, List.of(), Limits.UNSET))
+                .toList()));
+        change(new DeskChange.Adjust(names.stream()
+                .map(name -> new Adjustment(name, name, contract, "alder", Sizes.of(10_000), 5_000, 0, "", "ops", 0))
+                .toList()));
+        routers.runFor(1_000);
+    }
+
+    private static Faults busting(int share) {
+        return new ObjectMapper().convertValue(Map.of("bust", share, "lateMs", List.of(20_000, 20_000)), Faults.class);
+    }
+
+    private static OtherOrders book(String bid, String ask) {
+        return new OtherOrders(
+                List.of(new OtherOrders.Order(new BigDecimal(bid), 1_000_000)),
+                List.of(new OtherOrders.Order(new BigDecimal(ask), 1_000_000)));
+    }
+
     private static String contractOn(int shard) {
         return OrderIds.shardOfContract("C0", 2) == shard ? "C0" : Routers.onAnotherShard(2);
     }
@@ -446,12 +765,14 @@ class LossLimitTest {
         change(new DeskChange.SetLimits("", Limits.DEFAULT.with(new TradingDay(minute, "UTC"))));
     }
 
-    /** Books a round trip that loses ten cents on each contract. */
+    /** Books the fills of a round trip of today, which loses ten cents on each contract. */
     private void lose(String contract, long dollars) {
         long size = Sizes.of(10 * dollars);
         List<Adjustment> trades = List.of(
-                new Adjustment("in" + ++adjustments, "ann", contract, "alder", size, 5_000, 0, "", "ops", 0),
-                new Adjustment("out" + adjustments, "ann", contract, "alder", -size, 4_000, 0, "", "ops", 0));
+                new Adjustment("in" + ++adjustments, "ann", contract, "alder", size, 5_000, 0, "", "ops", 0)
+                        .tradedAt(routers.world.wallMicros()),
+                new Adjustment("out" + adjustments, "ann", contract, "alder", -size, 4_000, 0, "", "ops", 0)
+                        .tradedAt(routers.world.wallMicros()));
         var unused = routers.send(front -> front.change("ops", new DeskChange.Adjust(trades)));
         routers.runFor(2_000);
     }
@@ -461,10 +782,7 @@ class LossLimitTest {
     }
 
     private void quote(String contract, String bid, String ask) {
-        OtherOrders book = new OtherOrders(
-                List.of(new OtherOrders.Order(new BigDecimal(bid), 1_000_000)),
-                List.of(new OtherOrders.Order(new BigDecimal(ask), 1_000_000)));
-        routers.venue.loop().execute(() -> routers.venue.setBook(contract, book));
+        routers.venue.loop().execute(() -> routers.venue.setBook(contract, book(bid, ask)));
         routers.runFor(1_500);
     }
 

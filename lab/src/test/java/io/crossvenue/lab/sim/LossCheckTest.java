@@ -52,11 +52,16 @@ class LossCheckTest {
 
     @Test
     void aBreachNeedsALossOverTheLimitAndATraderWhoIsNoBroker() {
-        LossCount onceLifted = new LossCount(1, List.of(), 0, 0, 1, List.of());
+        LossCount onceLifted = new LossCount(1, List.of(), 0, 0, 1);
 
         assertThat(kinds(Role.TRADER, LossCount.FIRST.breached(1, 500), 500)).containsExactly("breach-invented");
         assertThat(kinds(Role.TRADER, onceLifted.breached(2, 500), 500)).containsExactly("breach-invented");
         assertThat(kinds(Role.BROKER, BREACHED, 501)).containsExactly("breach-invented");
+    }
+
+    @Test
+    void aBreachNeedsATrueLoss() {
+        assertThat(kinds(Role.TRADER, BREACHED, 500)).containsExactly("breach-invented");
     }
 
     @Test
@@ -77,7 +82,11 @@ class LossCheckTest {
     private static List<String> kinds(Role role, LossCount count, long lossMicros, Order... orders) {
         Violations violations = new Violations();
         new LossCheck.Judge(500, String::length, violations, happening -> {})
-                .trader(new Trader("T", role, List.of(), Limits.UNSET, 0, count), lossMicros, List.of(orders));
+                .trader(
+                        new Trader("T", role, List.of(), Limits.UNSET, 0, count),
+                        lossMicros,
+                        lossMicros,
+                        List.of(orders));
         return violations.list().stream().map(Report.Violation::kind).toList();
     }
 

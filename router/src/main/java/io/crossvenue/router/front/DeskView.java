@@ -4,7 +4,9 @@ import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskStop;
 import io.crossvenue.core.desk.Shards;
+import io.crossvenue.platform.Host;
 import io.crossvenue.platform.Loop;
+import io.crossvenue.router.DeskWatchers;
 import io.crossvenue.router.call.Call;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -20,6 +22,7 @@ import java.util.stream.IntStream;
 final class DeskView {
     private static final long RELAY_EVERY_NS = 100 * Time.MILLIS;
 
+    private final Host host;
     private final Loop loop;
     private final ShardClients clients;
     private final List<ShardClient> shards;
@@ -37,7 +40,8 @@ final class DeskView {
     private boolean knowsKeys;
     private boolean relaying;
 
-    DeskView(Loop loop, ShardClients clients) {
+    DeskView(Host host, Loop loop, ShardClients clients) {
+        this.host = host;
         this.loop = loop;
         this.clients = clients;
         shards = clients.open();
@@ -89,11 +93,13 @@ final class DeskView {
     }
 
     private void roleHeard(List<DeskStop> news) {
-        if (!news.isEmpty()) {
-            List<DeskStop> known = desk.stops();
-            for (DeskStop stop : news) {
-                known = desk.past().madeBy(stop.token()) == null ? DeskStop.plus(known, stop) : known;
-            }
+        List<DeskStop> known = desk.stops();
+        for (DeskStop stop : news) {
+            known = stop.coveredBy(known) || desk.past().madeBy(stop.token()) != null
+                    ? known
+                    : DeskStop.plus(known, stop);
+        }
+        if (!known.equals(desk.stops())) {
             show(desk.under(known));
         }
         judge();
@@ -104,7 +110,7 @@ final class DeskView {
         placing = new Shards(foundingShards, newer);
         clients.opened(placing.count());
         // The listeners end what revoked keys had open, before the shards pass on what they held back.
-        List.copyOf(listeners).forEach(Runnable::run);
+        List.copyOf(listeners).forEach(listener -> DeskWatchers.run(host, listener));
         clients.deskHeard(newer);
         judge();
         relaySoon();

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * one than the others, by which it could miss a breach or invent one. So it asks them.
  */
 final class LastReadings {
-    private static final String SERVICE = "profits";
+    private static final String SERVICE = "losses";
 
     /** When each of the asker's readings was made, by shard. */
     public record Ask(Map<Integer, Long> atMicros) {}
@@ -38,11 +38,6 @@ final class LastReadings {
                 peers.keepLinked(now -> Placement.without(now.inUse(), self), SERVICE, loop, router -> new Asking());
     }
 
-    @Nullable
-    Reading of(int shard) {
-        return byShard.get(shard);
-    }
-
     Map<Integer, Reading> all() {
         return new TreeMap<>(byShard);
     }
@@ -53,8 +48,8 @@ final class LastReadings {
     }
 
     /** The dates stay, so that these replace the older readings of a router that is down. */
-    void forgetProfits() {
-        byShard.replaceAll((shard, reading) -> new Reading(reading.atMicros(), Map.of()));
+    void forgetLosses() {
+        byShard.replaceAll((shard, reading) -> new Reading(reading.atMicros(), 0, 0, Map.of()));
     }
 
     void askOthers() {

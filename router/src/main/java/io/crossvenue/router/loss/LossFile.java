@@ -1,13 +1,11 @@
 package io.crossvenue.router.loss;
 
-import io.crossvenue.core.desk.LossCount;
 import io.crossvenue.platform.Host;
 import io.crossvenue.replication.log.WholeFiles;
 import io.crossvenue.router.Codec;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
@@ -17,24 +15,19 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps what this router knows of losses, and the desk does not, through a restart. Nothing waits for it to be written. */
+/** Keeps each shard's last reading through a restart. Nothing waits for it to be written. */
 final class LossFile {
     private static final Logger LOG = LoggerFactory.getLogger(LossFile.class);
-    private static final String FILE = "last-profits";
+    private static final String FILE = "last-losses";
 
-    /**
-     * It is stored, followed by its checksum.
-     *
-     * @param readings by shard
-     * @param unsaved the counts that wait for shard 0
-     */
-    public record Contents(Map<Integer, Reading> readings, List<LossCount.Step> unsaved) {
-        static final Contents NONE = new Contents(Map.of(), List.of());
+    /** It is stored, followed by its checksum. The readings are by shard. */
+    public record Contents(Map<Integer, Reading> readings) {
+        static final Contents NONE = new Contents(Map.of());
 
         private Contents undated() {
             Map<Integer, Reading> undated = new TreeMap<>(readings);
-            undated.replaceAll((shard, reading) -> new Reading(0, reading.micros()));
-            return new Contents(undated, unsaved);
+            undated.replaceAll((shard, reading) -> new Reading(0, reading.dayMicros(), 0, reading.micros()));
+            return new Contents(undated);
         }
     }
 
@@ -54,7 +47,7 @@ final class LossFile {
     }
 
     /** Call it first, from outside any loop. The other routers can make up for a damaged file. */
-    Contents load() {
+    Map<Integer, Reading> load() {
         try {
             ByteBuffer file = WholeFiles.read(host.disk(), folder.resolve(FILE));
             if (file.remaining() > Integer.BYTES) {
@@ -68,13 +61,13 @@ final class LossFile {
         } catch (UncheckedIOException e) {
             LOG.warn("Ignoring {}: {}", folder.resolve(FILE), e.getMessage());
         }
-        return written;
+        return written.readings;
     }
 
     /** A slow disk skips to the latest. */
-    void save(Contents contents) {
+    void save(Map<Integer, Reading> readings) {
         worker = worker == null ? host.newWorker("losses") : worker;
-        if (waiting.getAndSet(contents) == null) {
+        if (waiting.getAndSet(new Contents(readings)) == null) {
             worker.execute(this::write);
         }
     }

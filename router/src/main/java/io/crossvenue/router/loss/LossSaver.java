@@ -1,64 +1,72 @@
 package io.crossvenue.router.loss;
 
+import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.DeskChange;
-import io.crossvenue.core.desk.LossCount;
+import io.crossvenue.core.desk.DeskChange.BreachLossLimit;
+import io.crossvenue.core.desk.DeskChanges;
 import io.crossvenue.core.desk.Revision;
-import io.crossvenue.core.desk.Trader;
+import io.crossvenue.platform.Loop;
 import io.crossvenue.router.front.ClusterFront;
-import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
-/** Gets counts of loss into the desk. A breach travels like a kill. Any other count needs shard 0, and is kept here until then. */
+/** Gets a check's breaches into the desk, as one change, which travels like a kill. Very many go in slices, one at a time. */
 final class LossSaver {
+    /** A revision of more than a slice would make every shard copy the whole desk, and a late one has a row of its own. */
+    private static final int ROWS_MAX = DeskChanges.SLICE_ROWS - 1;
+
+    private static final long LOOK_NS = 10 * Time.MILLIS;
+    /** A change that is in force waits no longer than this for a shard that is away. */
+    private static final long PATIENCE_NS = 250 * Time.MILLIS;
+
+    private final Loop loop;
     private final Supplier<ClusterFront> front;
-    private final Map<String, CompletableFuture<?>> breaching = new HashMap<>();
-    private Map<String, LossCount.Step> unsaved;
-    private CompletableFuture<?> counting = CompletableFuture.completedFuture(null);
+    private Iterator<BreachLossLimit> unsent = Collections.emptyIterator();
+    private boolean sending;
 
-    LossSaver(Supplier<ClusterFront> front, List<LossCount.Step> left) {
+    LossSaver(Loop loop, Supplier<ClusterFront> front) {
+        this.loop = loop;
         this.front = front;
-        unsaved = byTrader(left);
     }
 
-    @Nullable
-    LossCount latest(String trader, @Nullable LossCount saved) {
-        LossCount.Step step = unsaved.get(trader);
-        return step != null && Objects.equals(step.before(), saved) ? step.after() : saved;
-    }
-
-    /** Call it again with all that the desk still lacks. */
-    void save(List<LossCount.Step> steps) {
-        unsaved = byTrader(steps);
-        breaching.values().removeIf(CompletableFuture::isDone);
-        steps.stream().filter(LossSaver::breaches).forEach(this::saveBreach);
-        List<LossCount.Step> counts =
-                steps.stream().filter(step -> !breaches(step)).toList();
-        if (!counts.isEmpty() && counting.isDone()) {
-            counting = front.get().save(Revision.UPKEEP, new DeskChange.CountLosses(counts));
+    /** They replace those of the last check that have yet to be sent. The next check finds again what is refused. */
+    void save(List<BreachLossLimit> found) {
+        unsent = found.iterator();
+        if (!sending) {
+            sendNext();
         }
     }
 
-    private void saveBreach(LossCount.Step step) {
-        // The front's desk also has the breaches that wait for shard 0.
-        Trader trader = front.get().desk().trader(step.trader());
-        if (trader != null && trader.canBreach(step.after())) {
-            breaching.computeIfAbsent(
-                    step.trader(),
-                    name -> front.get().change(Revision.UPKEEP, new DeskChange.BreachLossLimit(name, step.after())));
+    private void sendNext() {
+        List<BreachLossLimit> rows = new ArrayList<>();
+        while (unsent.hasNext() && rows.size() < ROWS_MAX) {
+            BreachLossLimit row = unsent.next();
+            if (row.isNewsTo(front.get().desk())) {
+                rows.add(row);
+            }
+        }
+        sending = !rows.isEmpty();
+        if (sending) {
+            await(
+                    front.get().change(Revision.UPKEEP, new DeskChange.BreachLossLimits(rows)),
+                    rows.get(0),
+                    loop.nowNs());
         }
     }
 
-    private static Map<String, LossCount.Step> byTrader(List<LossCount.Step> steps) {
-        return steps.stream().collect(Collectors.toMap(LossCount.Step::trader, step -> step));
-    }
-
-    private static boolean breaches(LossCount.Step step) {
-        return step.after().breachedAtMicros() != 0;
+    private void await(CompletableFuture<?> saved, BreachLossLimit first, long sentNs) {
+        loop.schedule(LOOK_NS, () -> {
+            if (saved.isDone()
+                    || (loop.nowNs() - sentNs >= PATIENCE_NS
+                            && !first.isNewsTo(front.get().desk()))) {
+                sendNext();
+            } else {
+                await(saved, first, sentNs);
+            }
+        });
     }
 }

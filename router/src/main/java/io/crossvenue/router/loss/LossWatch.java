@@ -2,210 +2,206 @@ package io.crossvenue.router.loss;
 
 import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.Desk;
-import io.crossvenue.core.desk.LossCount;
+import io.crossvenue.core.desk.DeskChange.BreachLossLimit;
 import io.crossvenue.core.desk.Trader;
+import io.crossvenue.core.desk.TradingDay;
 import io.crossvenue.platform.Host;
 import io.crossvenue.platform.Loop;
-import io.crossvenue.replication.Placement;
 import io.crossvenue.replication.peer.Peers;
+import io.crossvenue.router.DeskWatchers;
 import io.crossvenue.router.front.ClusterFront;
 import java.nio.file.Path;
-import java.time.ZoneId;
+import java.time.DateTimeException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Checks each limited trader's loss once a second, and reads the other traders' profits once a day, in case they get a
- * limit. Every router does so, so that no lost router takes with it what is known of a shard which is away.
+ * Once a second, adds up what the shards' leaders say of each limited trader's loss. Every router does so, so that no lost
+ * router takes with it what is known of a shard which is away.
  */
 public final class LossWatch {
     private static final Logger LOG = LoggerFactory.getLogger(LossWatch.class);
-    private static final long EVERY_NS = 1_000 * Time.MILLIS;
-    private static final long MINUTE_MICROS = 60_000_000;
-    private static final long RETRY_NS = 20 * Time.MILLIS;
+    private static final long SECOND_MICROS = 1_000_000;
     /** A shard that has not answered by then counts as it last did. */
     private static final long PATIENCE_NS = 500 * Time.MILLIS;
     /** How long the other routers have to tell of a later reading of such a shard. */
     private static final long OTHERS_NS = 250 * Time.MILLIS;
-    /** A gain on a shard that is still starting may make up for a loss on another, so a first answer is awaited for longer. */
-    private static final long FIRST_PATIENCE_NS = 5_000 * Time.MILLIS;
+    /** A gain on a shard that has yet to answer may make up for a loss on another, so a new limit waits so many checks for it. */
+    private static final int FIRST_CHECKS = 5;
 
+    private final Host host;
     private final Loop loop;
-    private final Supplier<Placement> placement;
+    private final LongSupplier clockMicros;
     private final Supplier<ClusterFront> front;
-    private final List<ShardProfits> shards = new ArrayList<>();
     private final LossFile file;
     private final LastReadings readings;
     private final LossSaver saver;
+    /** By shard. No second reading begins beside one that is slow. */
+    private final Map<Integer, CompletableFuture<?>> asked = new HashMap<>();
+    /** The desks of the last checks, oldest first. */
+    private final Deque<Desk> checked = new ArrayDeque<>(Collections.nCopies(FIRST_CHECKS, Desk.EMPTY));
+
     private Desk desk = Desk.EMPTY;
-    private List<String> watched = List.of();
-    /** The day for which they were listed, or 0 if the desk has changed since. */
-    private long listedDayMicros;
+    private boolean anyLimited;
+    /** Then the last check has already waited. */
+    private boolean anyAway;
 
-    private Loop.@Nullable Timer next;
-    private long watchingSinceNs;
-    private long watchedFromMicros;
-    private boolean checking;
+    private String unknownZone = "";
+    private int self;
 
-    /** The front is asked for only once some trader is watched. Call it from outside any loop. */
-    public LossWatch(Host host, Path dataDir, Loop loop, Supplier<Placement> placement, Supplier<ClusterFront> front) {
+    /** The front is asked for only once some trader has a limit. Call it from outside any loop. */
+    public LossWatch(Host host, Path dataDir, Loop loop, LongSupplier clockMicros, Supplier<ClusterFront> front) {
+        this.host = host;
         this.loop = loop;
-        this.placement = placement;
+        this.clockMicros = clockMicros;
         this.front = front;
         file = new LossFile(host, dataDir);
-        LossFile.Contents saved = file.load();
-        readings = new LastReadings(saved.readings());
-        saver = new LossSaver(front, saved.unsaved());
+        readings = new LastReadings(file.load());
+        saver = new LossSaver(loop, front);
     }
 
-    public void link(Peers peers, int self) {
-        readings.link(peers, loop, self);
+    public void link(Peers peers, int router) {
+        self = router;
+        readings.link(peers, loop, router);
+        tick();
     }
 
-    /** A new limit, or a lifted breach, must have its count's start read before the trader's next fill. */
     public void deskHeard(Desk newer) {
-        boolean same = newer.hasSameTradersAs(desk) && newer.limits().equals(desk.limits());
-        desk = newer;
-        if (!same) {
-            listedDayMicros = 0;
-            if (!checking) {
-                checkIn(0);
-            }
+        if (newer.limits().dailyLossMicros() != 0
+                || newer.tradersChangedSince(desk).stream().anyMatch(trader -> newer.dailyLossOf(trader) != 0)) {
+            front.get(); // So that it has linked by the first check.
         }
+        desk = newer;
     }
 
-    private void checkIn(long delayNs) {
-        if (next != null) {
-            next.cancel();
-        }
-        next = loop.schedule(delayNs, this::check);
+    /** All routers ask on the second, so that every shard is read at about the same moment. A timer may fire a little early. */
+    private void tick() {
+        long earlyMicros = SECOND_MICROS / 10;
+        long sinceMicros = (clockMicros.getAsLong() + earlyMicros) % SECOND_MICROS - earlyMicros;
+        loop.schedule((SECOND_MICROS - sinceMicros) * 1_000, this::tick);
+        DeskWatchers.run(host, this::check);
     }
 
     private void check() {
-        String zone = desk.limits().day().zone();
-        if (!ZoneId.getAvailableZoneIds().contains(zone)) {
-            LOG.error("ALERT: this router's JDK lacks the time zone {}, so it checks no daily loss", zone);
-            checkIn(MINUTE_MICROS * 1_000);
-            return;
+        if (!desk.hasSameTradersAs(checked.getLast())
+                || !desk.limits().equals(checked.getLast().limits())) {
+            anyLimited = desk.traders().stream().anyMatch(trader -> desk.dailyLossOf(trader) != 0);
         }
-        LossRule rule = LossRule.at(loop.wallMicros(), desk);
-        if (rule.dayMicros() != listedDayMicros) {
-            listedDayMicros = rule.dayMicros();
-            watched = desk.traders().stream()
-                    .filter(trader -> !trader.broker())
-                    .filter(trader -> desk.limitsOf(trader.name()).dailyLossMicros() != 0
-                            || !rule.hasOpeningFigures(trader.loss()))
-                    .map(Trader::name)
-                    .toList();
-        }
-        if (watched.isEmpty()) {
-            stopWatching();
-            // Days begin on the minute.
-            checkIn((MINUTE_MICROS - rule.nowMicros() % MINUTE_MICROS) * 1_000);
-        } else {
-            read();
-        }
-    }
-
-    /** A reading that nobody renews is soon not its shard's last word, and would count old losses if that shard were away. */
-    private void stopWatching() {
-        if (!shards.isEmpty()) {
-            shards.clear();
-            readings.forgetProfits();
-            file.save(new LossFile.Contents(readings.all(), List.of()));
+        checked.add(desk);
+        Desk earlier = checked.remove();
+        if (anyLimited) {
+            read(desk, earlier);
+        } else if (!asked.isEmpty()) {
+            // A reading that nobody renews is soon not its shard's last word.
+            asked.clear();
+            readings.forgetLosses();
+            file.save(readings.all());
         }
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // A shard's failure leaves its last answer standing.
-    private void read() {
-        long beganNs = loop.nowNs();
-        long nowMicros = front.get().clockMicros();
-        if (shards.isEmpty()) {
-            watchingSinceNs = beganNs;
-            watchedFromMicros = nowMicros;
-        }
-        for (int number = shards.size(); number < placement.get().shards().size(); number++) {
-            int shard = number;
-            shards.add(new ShardProfits(traders -> front.get().profits(shard, traders)));
-        }
-        checking = true;
-        Desk asOf = desk;
-        List<String> traders = watched;
-        CompletableFuture<Boolean> read = new CompletableFuture<>();
-        Loop.Timer patience = loop.schedule(PATIENCE_NS, () -> read.complete(false));
-        CompletableFuture.allOf(shards.stream()
-                        .map(shard -> shard.refresh(traders, nowMicros))
-                        .toArray(CompletableFuture<?>[]::new))
-                .whenComplete((all, failure) -> read.complete(failure == null));
-        read.thenAccept(whole -> loop.execute(() -> {
-            patience.cancel();
-            takeReadings();
-            if (whole) {
-                finish(asOf, traders, beganNs);
-            } else {
-                readings.askOthers();
-                if (loop.nowNs() - watchingSinceNs >= FIRST_PATIENCE_NS) {
-                    loop.schedule(OTHERS_NS, () -> finish(asOf, traders, beganNs));
-                } else {
-                    checkAgainIn(RETRY_NS);
-                }
-            }
-        }));
+    private void read(Desk asOf, Desk earlier) {
+        int shards = front.get().shards().count();
+        List<Reading> fresh = new ArrayList<>();
+        Loop.Timer patience = loop.schedule(anyAway ? 0 : PATIENCE_NS, () -> {
+            anyAway = true;
+            readings.askOthers();
+            loop.schedule(OTHERS_NS, () -> DeskWatchers.run(host, () -> judge(fresh, asOf, earlier)));
+        });
+        IntStream.range(0, shards)
+                .filter(shard -> !asked.containsKey(shard) || asked.get(shard).isDone())
+                .forEach(shard -> asked.put(
+                        shard, readPages(shard, "", clockMicros.getAsLong()).thenAccept(reading -> {
+                            readings.read(shard, reading);
+                            fresh.add(reading);
+                            if (fresh.size() == shards) {
+                                patience.cancel();
+                                anyAway = false;
+                                DeskWatchers.run(host, () -> judge(fresh, asOf, asOf));
+                            }
+                        })));
     }
 
-    private void takeReadings() {
-        for (int shard = 0; shard < shards.size(); shard++) {
-            Reading reading = shards.get(shard).take();
-            if (reading != null) {
-                readings.read(shard, reading);
-            }
-        }
+    private CompletableFuture<Reading> readPages(int shard, String after, long atMicros) {
+        return front.get().losses(shard, after).thenCompose(page -> {
+            Reading first = new Reading(atMicros, page.dayMicros(), page.revision(), page.micros());
+            return page.next().isEmpty()
+                    ? CompletableFuture.completedFuture(first)
+                    : readPages(shard, page.next(), atMicros).thenApply(first::followedBy);
+        });
     }
 
-    private void finish(Desk asOf, List<String> traders, long beganNs) {
+    /**
+     * @param asOf the desk when the shards were asked
+     * @param earlier only traders who had a limit in both are judged, since shards tell of no others
+     */
+    private void judge(List<Reading> fresh, Desk asOf, Desk earlier) {
+        file.save(readings.all());
+        Desk now = front.get().desk();
+        long nowMicros = clockMicros.getAsLong();
+        OptionalLong day = dayOf(now, nowMicros);
         // A router that has just started hears old revisions first, whose limits may since have been raised.
-        if (hasLimitsOf(asOf, traders)) {
-            judge(asOf, traders);
+        if (day.isEmpty()
+                || fresh.isEmpty()
+                || fresh.stream()
+                        .anyMatch(each -> each.revision() > now.revision() || each.revision() < asOf.revision())) {
+            return;
         }
-        checkAgainIn(Math.max(RETRY_NS, beganNs + EVERY_NS - loop.nowNs()));
-    }
-
-    private boolean hasLimitsOf(Desk earlier, List<String> traders) {
-        return desk.limits().day().equals(earlier.limits().day())
-                && traders.stream()
-                        .allMatch(name -> desk.limitsOf(name).dailyLossMicros()
-                                == earlier.limitsOf(name).dailyLossMicros());
-    }
-
-    private void checkAgainIn(long delayNs) {
-        checking = false;
-        checkIn(listedDayMicros == 0 ? 0 : delayNs);
-    }
-
-    /** Against the desk from before the reading, so that no count starts from profits that are older than it is. */
-    private void judge(Desk asOf, List<String> traders) {
-        LossRule rule = LossRule.at(front.get().clockMicros(), asOf);
-        List<LossCount.Step> steps = new ArrayList<>();
-        for (String name : traders) {
-            LossCount saved = Objects.requireNonNull(asOf.trader(name)).loss();
-            LossCount latest = saver.latest(name, saved);
-            List<LossRule.@Nullable Profit> profits = new ArrayList<>();
-            for (int shard = 0; shard < shards.size(); shard++) {
-                Reading reading = readings.of(shard);
-                profits.add(reading == null ? null : reading.of(name));
-            }
-            LossCount count = rule.next(latest, asOf.limitsOf(name).dailyLossMicros(), profits, watchedFromMicros);
-            if (!count.equals(saved)) {
-                steps.add(new LossCount.Step(name, saved, count));
-            }
+        Map<String, Long> sums = new HashMap<>();
+        for (Reading reading : readings.all().values()) {
+            reading.micros().forEach((name, micros) -> {
+                Trader trader = now.trader(name);
+                if (trader != null
+                        && reading.dayMicros() == day.getAsLong()
+                        && reading.atMicros() > trader.lossCount().liftedAtMicros()) {
+                    sums.merge(name, micros, Long::sum);
+                }
+            });
         }
-        saver.save(steps);
-        file.save(new LossFile.Contents(readings.all(), steps));
+        List<BreachLossLimit> found = new ArrayList<>();
+        sums.forEach((name, micros) -> {
+            Trader before = asOf.trader(name);
+            long limitMicros = now.dailyLossOf(now.trader(name));
+            if (before != null
+                    && limitMicros != 0
+                    && micros > limitMicros
+                    && asOf.dailyLossOf(before) != 0
+                    && earlier.dailyLossOf(earlier.trader(name)) != 0) {
+                // It does nothing if a breach has been lifted since the shards were asked.
+                found.add(new BreachLossLimit(name, before.lossCount().breached(nowMicros, micros)));
+            }
+        });
+        // Every router finds the same ones. If they are many, each begins with others.
+        Collections.rotate(found, found.size() * self / 3);
+        saver.save(found);
+    }
+
+    /** Empty just before the next day, which some shards may have begun. */
+    private OptionalLong dayOf(Desk now, long nowMicros) {
+        TradingDay day = now.limits().day();
+        try {
+            long startMicros = now.dayStartAt(nowMicros);
+            return startMicros == now.dayStartAt(nowMicros + SECOND_MICROS)
+                    ? OptionalLong.of(startMicros)
+                    : OptionalLong.empty();
+        } catch (DateTimeException lacking) {
+            if (!unknownZone.equals(day.zone())) {
+                unknownZone = day.zone();
+                LOG.error("ALERT: {}", day.whyUnknown("this router"));
+            }
+            return OptionalLong.empty();
+        }
     }
 }

@@ -1,5 +1,5 @@
 /**
- * Checks the limit on daily loss, away from any order's path. It reads each shard's positions, and saves where a loss counts
- * from, and each breach, in the desk. The ledgers then refuse and cancel the trader's orders.
+ * The limit on daily loss, away from any order's path. Each shard's leader works out what traders have lost there. Every router
+ * adds that up, and saves breaches in the desk. The ledgers then refuse and cancel those traders' orders.
  */
 package io.crossvenue.router.loss;

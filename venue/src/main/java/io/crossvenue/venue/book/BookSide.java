@@ -55,6 +55,16 @@ public final class BookSide {
         return sizes[level] - (queue == null ? 0 : queue.deskSize());
     }
 
+    /** The best price at which other firms have size, or 0. */
+    public int othersBest() {
+        for (int level = 0; level < depth(); level++) {
+            if (others(level) > 0) {
+                return price(level);
+            }
+        }
+        return 0;
+    }
+
     public void setOthers(int price, long size) {
         int level = level(price);
         long by = size - others(level);

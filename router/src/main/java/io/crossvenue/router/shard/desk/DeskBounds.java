@@ -5,6 +5,7 @@ import io.crossvenue.core.desk.ContractRules;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.DeskChanges;
+import io.crossvenue.core.desk.DeskStop;
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.desk.Trader;
 
@@ -51,7 +52,13 @@ public final class DeskBounds {
 
     static void checkStop(Desk desk, DeskChange change) {
         requireNewBreach(desk, change);
-        if (desk.stops().size() >= STOPS_MAX && !change.equals(new DeskChange.SetKill(Kill.DESK, true))) {
+        // Breaches take none of this room. Each must stop another trader, which bounds them.
+        long waiting = desk.stops().stream()
+                .filter(stop -> !DeskStop.isBreach(stop.change()))
+                .count();
+        if (waiting >= STOPS_MAX
+                && !DeskStop.isBreach(change)
+                && !change.equals(new DeskChange.SetKill(Kill.DESK, true))) {
             throw new Refusal(
                     Refusal.Kind.UNAVAILABLE,
                     STOPS_MAX + " kills and revocations already wait for shard 0; the desk's own switch still works");
@@ -60,11 +67,9 @@ public final class DeskBounds {
 
     /** Every router finds a breach, and one record of it is enough. */
     private static void requireNewBreach(Desk desk, DeskChange change) {
-        if (change instanceof DeskChange.BreachLossLimit breach) {
-            Trader trader = desk.trader(breach.trader());
-            if (trader != null && !trader.canBreach(breach.count())) {
-                throw new Refusal(Refusal.Kind.CONFLICT, "the breach is already in force, or has been lifted");
-            }
+        if (change instanceof DeskChange.BreachLossLimits all
+                && all.rows().stream().noneMatch(row -> row.isNewsTo(desk))) {
+            throw new Refusal(Refusal.Kind.CONFLICT, "the breaches are already in force, or have been lifted");
         }
     }
 

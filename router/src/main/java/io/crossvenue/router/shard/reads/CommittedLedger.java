@@ -2,7 +2,6 @@ package io.crossvenue.router.shard.reads;
 
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.history.History;
-import io.crossvenue.core.ledger.LastMarket;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.ledger.OrderImage;
 import io.crossvenue.core.ledger.OrderTable;
@@ -59,11 +58,6 @@ public final class CommittedLedger {
 
     PositionState.Marks positionMarks() {
         return ledger.get().positions().marks();
-    }
-
-    @Nullable
-    LastMarket lastMarket(String contract) {
-        return ledger.get().lastMarket(contract);
     }
 
     long forgottenMicros() {

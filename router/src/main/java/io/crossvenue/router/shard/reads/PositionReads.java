@@ -40,31 +40,23 @@ public final class PositionReads {
     private final Executor worker;
     private final CommittedLedger committed;
     private final ToLongFunction<String> marks;
-    private final ProfitReads profits;
 
     /** The first is under way. */
     private final Deque<Sum> sums = new ArrayDeque<>();
 
     private record Sum(Caller caller, Call.SumPositions call) {}
 
-    public PositionReads(
-            Loop loop,
-            Executor worker,
-            CommittedLedger committed,
-            ToLongFunction<String> marks,
-            Predicate<String> awaitsPrices) {
+    public PositionReads(Loop loop, Executor worker, CommittedLedger committed, ToLongFunction<String> marks) {
         this.loop = loop;
         this.worker = worker;
         this.committed = committed;
         this.marks = marks;
-        profits = new ProfitReads(loop, worker, committed, marks, awaitsPrices);
     }
 
     public void addTo(ReplicaReads reads) {
         reads.on(Call.ShowPositions.class, this::show);
         reads.on(Call.SumPositions.class, this::sum);
         reads.on(Call.ShowStakes.class, this::stakes);
-        reads.on(Call.ShowProfits.class, profits::show);
         reads.on(Call.ShowCustomerStakes.class, this::customerStakes);
         reads.on(Call.ShowSettlements.class, this::settlements);
     }
