@@ -22,6 +22,7 @@ public final class ChildFormat {
     private static final int REDUCING = 8;
     private static final int FINALITY = 16;
     private static final int PAID = 32;
+    private static final int WORST = 64;
 
     /** Added to the code of a fill's liquidity if a {@link Basis} follows. */
     private static final int HELD = 64;
@@ -40,7 +41,7 @@ public final class ChildFormat {
                         | (intent.expiresLate() ? LATE : 0)
                         | (intent.askedSize() != 0 ? REDUCING : 0)
                         | (intent.finality() != null ? FINALITY : 0)
-                        | (intent.paidForSpeedMicros() != 0 ? PAID : 0));
+                        | (intent.paidForSpeedMicros() != 0 ? PAID : 0) | (intent.worstEach() != 0 ? WORST : 0));
         out.time(intent.lastEntryMicros(), baseMicros).number(intent.tick()).text(intent.fence());
         if (expires) {
             out.time(intent.expireMicros(), baseMicros);
@@ -54,6 +55,9 @@ public final class ChildFormat {
         if (intent.paidForSpeedMicros() != 0) {
             out.number(intent.paidForSpeedMicros());
         }
+        if (intent.worstEach() != 0) {
+            out.number(intent.worstEach());
+        }
     }
 
     public static Intent intent(ByteReader in, long baseMicros) {
@@ -62,7 +66,7 @@ public final class ChildFormat {
         long size = in.size();
         int flags = in.code();
         ByteReader.require(
-                flags <= (RESTS | EXPIRES | LATE | REDUCING | FINALITY | PAID), "an intent has an unknown flag");
+                flags <= (RESTS | EXPIRES | LATE | REDUCING | FINALITY | PAID | WORST), "an intent has an unknown flag");
         return new Intent(
                 listing,
                 price,
@@ -75,7 +79,7 @@ public final class ChildFormat {
                 (flags & LATE) != 0,
                 (flags & REDUCING) == 0 ? 0 : in.size(),
                 (flags & FINALITY) == 0 ? null : StoredCodes.FINALITY.read(in),
-                (flags & PAID) == 0 ? 0 : in.number());
+                (flags & PAID) == 0 ? 0 : in.number(), (flags & WORST) == 0 ? 0 : in.intNumber());
     }
 
     static void listing(ByteWriter out, Listing listing) {

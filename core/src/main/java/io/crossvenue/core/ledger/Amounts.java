@@ -27,9 +27,18 @@ public final class Amounts {
     /**
      * What new children may cost.
      *
-     * @param worstEach gives a child's {@link WorstCost}
+     * @param worstNow gives a child's {@link WorstCost} under today's fees
      */
-    public static long freeMicros(Order order, ToIntFunction<Intent> worstEach) {
+    public static long freeMicros(Order order, ToIntFunction<Intent> worstNow) {
+        return freeAt(order, neverLower(order, worstNow));
+    }
+
+    /** A child may have filled before a fee fell. One that does not state its worst cost is bound only by the order's limit. */
+    private static ToIntFunction<Intent> neverLower(Order order, ToIntFunction<Intent> worstNow) {
+        return child -> child.worstEach() == 0 ? order.terms().limit() : Math.max(child.worstEach(), worstNow.applyAsInt(child));
+    }
+
+    private static long freeAt(Order order, ToIntFunction<Intent> worstEach) {
         long free = order.terms().amountMicros() - order.spentMicros();
         for (Child child : order.unsettledChildren()) {
             free -= Sizes.valueMicros(worstEach.applyAsInt(child.intent()), child.reserved() - child.itemised());
@@ -39,13 +48,14 @@ public final class Amounts {
 
     /** Throws a {@link Refusal} unless the order may have this child too. */
     static void admit(Ledger ledger, Order order, Intent intent, long atMicros) {
-        ToIntFunction<Intent> worstEach = child -> worstEach(ledger, order, child, atMicros);
+        ToIntFunction<Intent> worstNow = child -> worstEach(ledger, order, child, atMicros);
+        ToIntFunction<Intent> worstEach = ledger.rules().atLeast(LedgerRules.FROM_0_7_1) ? neverLower(order, worstNow) : worstNow;
         long size = order.reserved() + intent.size();
         Refusal.require(
                 intent.size() > 0 && (size <= order.terms().size() || size <= sizeMax(ledger, order)),
                 "the child could break a limit on size");
         Refusal.require(
-                Sizes.valueMicros(worstEach.applyAsInt(intent), intent.size()) <= freeMicros(order, worstEach),
+                Sizes.valueMicros(worstEach.applyAsInt(intent), intent.size()) <= freeAt(order, worstEach),
                 "the order could overspend");
     }
 

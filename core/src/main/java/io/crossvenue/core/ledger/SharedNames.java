@@ -38,6 +38,6 @@ final class SharedNames {
                         intent.expiresLate(),
                         intent.askedSize(),
                         intent.finality(),
-                        intent.paidForSpeedMicros());
+                        intent.paidForSpeedMicros(), intent.worstEach());
     }
 }

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param askedSize the smaller size that its venue may have been asked for, and has not confirmed; else 0
  * @param finality its venue's when it left; null if a release up to 0.3.0 sent it
  * @param paidForSpeedMicros how much more its whole size costs than what its order would have had to wait for
+ * @param worstEach the most that a contract could cost with fees when it left; 0 unless its order is in dollars, and up to 0.7.0
  */
 public record Intent(
         Listing listing,
@@ -29,13 +30,14 @@ public record Intent(
         boolean expiresLate,
         @Hundredths long askedSize,
         @Nullable LeftUnder finality,
-        long paidForSpeedMicros) {
+        long paidForSpeedMicros,
+ int worstEach) {
     public Intent {
         fence = Objects.requireNonNullElse(fence, ""); // Format version 1 has none.
     }
 
     public Intent(Listing listing, int price, long size, boolean resting, long lastEntryMicros) {
-        this(listing, price, size, resting, lastEntryMicros, 0, "", 0, false, 0, null, 0);
+        this(listing, price, size, resting, lastEntryMicros, 0, "", 0, false, 0, null, 0, 0);
     }
 
     /** With that size, and with this one asked for if it is smaller. */
@@ -52,7 +54,8 @@ public record Intent(
                 expiresLate,
                 asked < confirmed ? asked : 0,
                 finality,
-                paidForSpeedMicros);
+                paidForSpeedMicros,
+ worstEach);
     }
 
     /** The least that its size can be at its venue. */

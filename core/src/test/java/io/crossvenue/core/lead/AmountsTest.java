@@ -208,6 +208,24 @@ class AmountsTest {
     }
 
     @Test
+    void aFeeThatFallsFreesNoMoneyOfAnUnansweredChild() {
+        shard = new TestShard(new VenueTerms("A", Finality.ORDERED, 100, 3_000, 0, Fees.KALSHI), Outcome.YES);
+        shard.a.asks(5_000, 1_000);
+        long order = shard.submit(spend(520));
+        assertThat(shard.a.child().sizeHundredths()).as("0.52 each").isEqualTo(1_000_00);
+
+        shard.change(new DeskChange.PutVenues(List.of(new VenueTerms("A", Finality.ORDERED, 100, 3_000, 0, Fees.FREE))));
+        shard.b.asks(1_000, 1_000);
+        shard.newLeader();
+        shard.waitMillis(500);
+
+        assertThat(shard.b.orders).isEmpty();
+        Intent one = new Intent(new Listing("B", "C", Outcome.YES), 1_000, 1_00, false, 0);
+        assertThatThrownBy(() -> shard.leader.propose(new Command.Route(order, one)))
+                .hasMessageContaining("overspend");
+    }
+
+    @Test
     void aBustFreesNothing() {
         shard.a.asks(5_000, 20);
         long order = shard.submit(spend(20).with(spend(20).options().withWorkForMillis(1_000)));

@@ -116,6 +116,7 @@ record PlanRunner(
             return null;
         }
         int tick = liquidity.rules(book).tick();
+        int worstEach = order.terms().inDollars() ? Spending.worst(liquidity, book, order.terms()).each(price, size) : 0;
         try {
             proposals.propose(new Command.Route(
                     order.number(),
@@ -131,7 +132,7 @@ record PlanRunner(
                             false,
                             0,
                             gateway.terms().finality().stored(),
-                            paidForSpeedMicros)));
+                            paidForSpeedMicros, worstEach)));
         } catch (Refusal bug) {
             events.accept(RoutingEvent.INTENT_REFUSED);
             if (++work.intentsRefused == REFUSED_INTENTS_MAX) {

@@ -307,6 +307,10 @@ record Spending(Proposals proposals, Liquidity liquidity, Colleagues colleagues)
     }
 
     private WorstCost worst(Book book, Terms terms) {
+        return worst(liquidity, book, terms);
+    }
+
+    static WorstCost worst(Liquidity liquidity, Book book, Terms terms) {
         return new WorstCost(liquidity.rules(book), book.listing(), terms, false);
     }
 
