@@ -95,6 +95,11 @@ class BrokerCommandsTest {
         assertThat(rowsWithoutIds("export --settlements --as T2")).isEmpty();
         assertThat(rowsWithoutIds("export --settlements --desk")).hasSize(6);
         CLUSTER.restart(leader);
+        assertThat(terminal.ok("export --settlements --covered --as T1").lines())
+                .contains(",,,C0,,0,0.00,0.00", ",,,C1,,0,0.00,0.00")
+                .filteredOn(row -> row.startsWith("s"))
+                .hasSize(6);
+        assertThat(terminal.refused(export + " --covered")).contains("from the start");
 
         // The day is placed so that it cannot end during the test.
         LocalDateTime end =

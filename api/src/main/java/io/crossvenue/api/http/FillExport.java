@@ -80,14 +80,15 @@ final class FillExport {
 
     /** @param owner empty for the whole desk */
     static CompletableFuture<HttpAnswer> settlements(ApiThread apiThread, HttpCall call, String owner) {
-        return new FillExport(apiThread, call, "after", "account", "heartbeat").settlements(owner);
+        return new FillExport(apiThread, call, "after", "covered", "account", "heartbeat").settlements(owner);
     }
 
     private CompletableFuture<HttpAnswer> settlements(String owner) {
         if (!owner.isEmpty()) {
             Accounts.requireHoldsPositions(call.trader(), account);
         }
-        return export(SettlementRows.open(front, owner, account, Cursor.parse(query.text("after")))
+        return export(SettlementRows.open(
+                        front, owner, account, Cursor.parse(query.text("after")), query.flag("covered"))
                 .thenApply(rows -> {
                     nextAfter = rows.end();
                     sources.add(new Source(Cursor.START, at -> rows.page()));

@@ -203,7 +203,7 @@ abstract class FixOnlyFront implements Front {
 
     @Override
     public CompletableFuture<Settlements.Run> settlements(
-            int shard, String trader, String account, SettlementMark after, long throughNumber) {
+            int shard, String trader, String account, SettlementMark after, long throughNumber, long freedAtStart) {
         throw new UnsupportedOperationException();
     }
 

@@ -496,7 +496,7 @@ final class ScriptedFront implements Front {
 
     @Override
     public CompletableFuture<Settlements.Run> settlements(
-            int shard, String trader, String account, SettlementMark after, long throughNumber) {
+            int shard, String trader, String account, SettlementMark after, long throughNumber, long freedAtStart) {
         return refuse(Refusal.Kind.UNAVAILABLE);
     }
 

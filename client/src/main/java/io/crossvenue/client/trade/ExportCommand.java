@@ -34,6 +34,12 @@ public final class ExportCommand extends ApiCommand {
     @Option(names = "--settlements", description = "What results have paid, in place of fills.")
     boolean settlements;
 
+    @Option(
+            names = "--covered",
+            description =
+                    "With --settlements from the start: add an empty row for each contract that the export covers.")
+    boolean covered;
+
     @Option(names = "--account", description = "Only this account's.")
     @Nullable
     String account;
@@ -67,7 +73,8 @@ public final class ExportCommand extends ApiCommand {
     protected void run(ApiClient api) throws IOException, InterruptedException {
         Refusal.require(!json, "export writes CSV; for JSON, use 'list --json'");
         String path = (desk ? "/v1/admin/" : "/v1/") + (settlements ? "settlements" : "fills");
-        String filters = ApiClient.andIfGiven("account", account);
+        Refusal.require(settlements || !covered, "--covered needs --settlements");
+        String filters = ApiClient.andIfGiven("account", account) + (covered ? "&covered=true" : "");
         if (after == null && cursorFile == null && !settlements) {
             save(FillDownload.ofSpan(api, path, range.from, range.to, filters).rows());
             return;

@@ -41,7 +41,8 @@ public final class ChildFormat {
                         | (intent.expiresLate() ? LATE : 0)
                         | (intent.askedSize() != 0 ? REDUCING : 0)
                         | (intent.finality() != null ? FINALITY : 0)
-                        | (intent.paidForSpeedMicros() != 0 ? PAID : 0) | (intent.worstEach() != 0 ? WORST : 0));
+                        | (intent.paidForSpeedMicros() != 0 ? PAID : 0)
+                        | (intent.worstEach() != 0 ? WORST : 0));
         out.time(intent.lastEntryMicros(), baseMicros).number(intent.tick()).text(intent.fence());
         if (expires) {
             out.time(intent.expireMicros(), baseMicros);
@@ -66,7 +67,8 @@ public final class ChildFormat {
         long size = in.size();
         int flags = in.code();
         ByteReader.require(
-                flags <= (RESTS | EXPIRES | LATE | REDUCING | FINALITY | PAID | WORST), "an intent has an unknown flag");
+                flags <= (RESTS | EXPIRES | LATE | REDUCING | FINALITY | PAID | WORST),
+                "an intent has an unknown flag");
         return new Intent(
                 listing,
                 price,
@@ -79,7 +81,8 @@ public final class ChildFormat {
                 (flags & LATE) != 0,
                 (flags & REDUCING) == 0 ? 0 : in.size(),
                 (flags & FINALITY) == 0 ? null : StoredCodes.FINALITY.read(in),
-                (flags & PAID) == 0 ? 0 : in.number(), (flags & WORST) == 0 ? 0 : in.intNumber());
+                (flags & PAID) == 0 ? 0 : in.number(),
+                (flags & WORST) == 0 ? 0 : in.intNumber());
     }
 
     static void listing(ByteWriter out, Listing listing) {

@@ -35,7 +35,9 @@ public final class Amounts {
 
     /** A child may have filled before a fee fell. One that does not state its worst cost is bound only by the order's limit. */
     private static ToIntFunction<Intent> neverLower(Order order, ToIntFunction<Intent> worstNow) {
-        return child -> child.worstEach() == 0 ? order.terms().limit() : Math.max(child.worstEach(), worstNow.applyAsInt(child));
+        return child -> child.worstEach() == 0
+                ? order.terms().limit()
+                : Math.max(child.worstEach(), worstNow.applyAsInt(child));
     }
 
     private static long freeAt(Order order, ToIntFunction<Intent> worstEach) {
@@ -49,7 +51,8 @@ public final class Amounts {
     /** Throws a {@link Refusal} unless the order may have this child too. */
     static void admit(Ledger ledger, Order order, Intent intent, long atMicros) {
         ToIntFunction<Intent> worstNow = child -> worstEach(ledger, order, child, atMicros);
-        ToIntFunction<Intent> worstEach = ledger.rules().atLeast(LedgerRules.FROM_0_7_1) ? neverLower(order, worstNow) : worstNow;
+        ToIntFunction<Intent> worstEach =
+                ledger.rules().atLeast(LedgerRules.FROM_0_7_1) ? neverLower(order, worstNow) : worstNow;
         long size = order.reserved() + intent.size();
         Refusal.require(
                 intent.size() > 0 && (size <= order.terms().size() || size <= sizeMax(ledger, order)),

@@ -38,6 +38,7 @@ final class SharedNames {
                         intent.expiresLate(),
                         intent.askedSize(),
                         intent.finality(),
-                        intent.paidForSpeedMicros(), intent.worstEach());
+                        intent.paidForSpeedMicros(),
+                        intent.worstEach());
     }
 }

@@ -31,7 +31,7 @@ public record Intent(
         @Hundredths long askedSize,
         @Nullable LeftUnder finality,
         long paidForSpeedMicros,
- int worstEach) {
+        int worstEach) {
     public Intent {
         fence = Objects.requireNonNullElse(fence, ""); // Format version 1 has none.
     }
@@ -55,7 +55,7 @@ public record Intent(
                 asked < confirmed ? asked : 0,
                 finality,
                 paidForSpeedMicros,
- worstEach);
+                worstEach);
     }
 
     /** The least that its size can be at its venue. */

@@ -34,6 +34,11 @@ public final class PositionEnds {
         desk.ends().resultsChangedSince(Desk.EMPTY.ends()).forEach(contract -> settle(contract, Desk.EMPTY, desk));
     }
 
+    /** From now on a contract's settlements stay, and add up to what stands, for as long as its name is taken. */
+    public void keepSettlementsWhole(Desk desk) {
+        new Restatements(positions, desk).mendAll();
+    }
+
     /** For when lost positions' payments cannot be taken back. Readers then start again from what stands. */
     void restartSettlements(Desk desk) {
         if (positions.settles) {
@@ -131,6 +136,7 @@ public final class PositionEnds {
         freedNames.forEach(
                 name -> forget(name, before, positions.isOfShard(before, name) ? Sweep.Kind.FREE : Sweep.Kind.FORGET));
         positions.afterPicks = positions.afterPicks.without(freedNames);
+        positions.settlements.free(freedNames);
         settle(before, next, Set.copyOf(freedNames));
         // Adjustments also go when a retired name is freed, and by then they are part of a lasting total.
         dropAdjustments(

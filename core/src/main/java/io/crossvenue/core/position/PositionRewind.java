@@ -62,6 +62,8 @@ public final class PositionRewind {
         Desk atFork = rewind.atFork(List.copyOf(first.values()));
         if (anyLost) {
             positions.ends.restartSettlements(atFork);
+        } else {
+            new Restatements(positions, atFork).restate(first.keySet());
         }
         return atFork;
     }

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param settlementsEnd null until the shard makes settlements
  * @param customers in the order of their names
  * @param losses null under the rules of releases up to 0.7.0
+ * @param paidMarkets null under the rules of releases up to 0.7.0
  */
 public record PositionState(
         @Nullable Start start,
@@ -37,7 +38,8 @@ public record PositionState(
         AfterPicks afterPicks,
         List<OfCustomer> customers,
         List<Sweep> sweeps,
-        LossBook.@Nullable Rows losses) {
+        LossBook.@Nullable Rows losses,
+        PaidMarkets.@Nullable State paidMarkets) {
     public static final PositionState NONE = new PositionState(
             null,
             List.of(),
@@ -54,6 +56,7 @@ public record PositionState(
             AfterPicks.NONE,
             List.of(),
             List.of(),
+            null,
             null);
 
     public PositionState {
@@ -147,7 +150,8 @@ public record PositionState(
             List<OlderTrades.Row> older,
             FreedPositions withRows,
             List<SettlementPage> pages,
-            @Nullable LossBook book) {
+            @Nullable LossBook book,
+            PaidMarkets.@Nullable State paid) {
         List<OfTrader> all = new ArrayList<>();
         new TreeMap<>(view.traders)
                 .forEach((trader, own) -> all.add(new OfTrader(trader, own.contracts(), own.rows(), own.retired())));
@@ -167,7 +171,8 @@ public record PositionState(
                 afterPicks,
                 view.customers.stored(),
                 sweeps,
-                book == null ? null : book.rows());
+                book == null ? null : book.rows(),
+                paid);
     }
 
     /** With other values for the two parts that can have millions of rows. */
@@ -188,6 +193,7 @@ public record PositionState(
                 afterPicks,
                 otherCustomers,
                 sweeps,
-                losses);
+                losses,
+                paidMarkets);
     }
 }

@@ -12,6 +12,7 @@ import io.crossvenue.core.money.Sizes;
  * @param venue empty for carried size
  * @param size of YES; negative if it is short, or if the row takes size back
  * @param payout what YES pays, in ten-thousandths of a dollar
+ * @param restated see {@link Restatements}
  */
 public record Settlement(
         long number,
@@ -19,8 +20,18 @@ public record Settlement(
         String contract,
         String venue,
         @Hundredths long size,
-        int payout) {
+        int payout,
+        boolean restated) {
     public long cashMicros() {
         return Sizes.valueMicros(payout, size);
+    }
+
+    /** Two sets of one contract's rows have the same sum of these if they pay each holder the same. */
+    long checksum() {
+        return size
+                * (SettlementMark.START
+                                .after(new Settlement(0, holder, "", venue, 0, payout, false))
+                                .hash()
+                        | 1);
     }
 }

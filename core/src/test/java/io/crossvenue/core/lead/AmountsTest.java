@@ -214,7 +214,8 @@ class AmountsTest {
         long order = shard.submit(spend(520));
         assertThat(shard.a.child().sizeHundredths()).as("0.52 each").isEqualTo(1_000_00);
 
-        shard.change(new DeskChange.PutVenues(List.of(new VenueTerms("A", Finality.ORDERED, 100, 3_000, 0, Fees.FREE))));
+        shard.change(
+                new DeskChange.PutVenues(List.of(new VenueTerms("A", Finality.ORDERED, 100, 3_000, 0, Fees.FREE))));
         shard.b.asks(1_000, 1_000);
         shard.newLeader();
         shard.waitMillis(500);

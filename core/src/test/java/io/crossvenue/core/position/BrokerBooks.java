@@ -48,6 +48,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -205,16 +206,37 @@ final class BrokerBooks {
         ledger = ledger.copy(this::store);
     }
 
+    /** A read from the start. */
     List<Settlement> settlements() {
+        return settlements(() -> {});
+    }
+
+    /** @param meanwhile runs after each of the read's calls */
+    List<Settlement> settlements(Runnable meanwhile) {
+        Settlements.Run start = ledger.positions().settlements.fromStart().read(holder -> true, 0);
+        return read(start.through(), place -> {
+            meanwhile.run();
+            return ledger.positions().settlements.fromStart(place, start.freed());
+        });
+    }
+
+    List<Settlement> settlementsAfter(SettlementMark cursor) {
+        return read(cursor, ledger.positions().settlements::after);
+    }
+
+    SettlementMark cursor() {
+        return ledger.positions().settlements.end();
+    }
+
+    private List<Settlement> read(SettlementMark from, Function<SettlementMark, Settlements.Part> next) {
         List<Settlement> rows = new ArrayList<>();
-        Settlements.Run run = null;
+        long last = cursor().number();
+        SettlementMark place = from;
         do {
-            run = ledger.positions()
-                    .settlements
-                    .after(run == null ? null : run.through())
-                    .read(holder -> true, Long.MAX_VALUE);
+            Settlements.Run run = next.apply(place).read(holder -> true, last);
             rows.addAll(run.rows());
-        } while (!run.through().equals(run.end()));
+            place = run.through();
+        } while (place.number() < last);
         return rows;
     }
 

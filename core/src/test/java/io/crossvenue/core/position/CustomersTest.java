@@ -134,7 +134,7 @@ class CustomersTest {
                 .isEmpty();
         assertThat(books.sweepAll()).isGreaterThan(5);
         assertThat(books.ledger.frozenState().get().positions().customers()).isEmpty();
-        assertThat(books.settlements()).hasSize(CROWD);
+        assertThat(books.settlementsAfter(SettlementMark.START)).hasSize(CROWD);
     }
 
     @Test
@@ -148,7 +148,7 @@ class CustomersTest {
         books.meet(newest);
         books.sweepAll();
 
-        assertThat(books.settlements()).hasSize(CROWD).allMatch(row -> row.cashMicros() == 2_000_000);
+        assertThat(books.settlementsAfter(SettlementMark.START)).hasSize(CROWD).allMatch(row -> row.cashMicros() == 2_000_000);
         assertThat(brokersRetiredCash()).isEqualTo(CROWD * 1_000_000L);
         assertThat(books.ledger.frozenState().get().positions().customers()).isEmpty();
     }

@@ -158,7 +158,7 @@ class PositionRewindTest {
         shard.sweepAll();
 
         assertThatThrownBy(() -> shard.ledger.positions().settlements.after(cursor))
-                .hasMessageContainingAll("pick", "take back");
+                .hasMessageContainingAll("pick", "Read them all again");
         assertThat(shard.settlements())
                 .extracting(Settlement::holder, Settlement::contract, Settlement::size, Settlement::payout)
                 .containsExactlyInAnyOrder(

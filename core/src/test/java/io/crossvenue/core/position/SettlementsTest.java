@@ -3,8 +3,9 @@ package io.crossvenue.core.position;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
-import io.crossvenue.core.ledger.Command;
+import io.crossvenue.core.desk.DeskCopies;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.ledger.LedgerRules;
 import io.crossvenue.core.ledger.PositionCommand;
@@ -12,12 +13,15 @@ import io.crossvenue.core.ledger.ShardCommand;
 import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Order;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class SettlementsTest {
+    private static final PositionCommand.AgeSettlements AGE = new PositionCommand.AgeSettlements(1_000_000);
+
     private final BrokerBooks books = new BrokerBooks();
 
     @Test
@@ -64,44 +68,155 @@ class SettlementsTest {
         books.trade("ann", "C", "alder", 10, 5_000);
         Ledger backup = books.ledger.copy(order -> {});
         books.resolve("C", "", 10_000);
-        SettlementMark cursor = read(null).end();
+        SettlementMark cursor = books.cursor();
 
         books.ledger = backup.copy(order -> {});
-        assertThatThrownBy(() -> read(cursor)).hasMessageContaining("from before a restore");
+        assertThatThrownBy(() -> books.settlementsAfter(cursor)).hasMessageContaining("from before a restore");
         books.resolve("C", "", 10_000);
-        assertThat(read(cursor).rows()).isEmpty();
+        assertThat(books.settlementsAfter(cursor)).isEmpty();
 
         books.ledger = backup.copy(order -> {});
         books.resolve("C", "", 5_000);
         books.resolve("C", "", 0);
-        assertThatThrownBy(() -> read(cursor)).hasMessageContaining("from before a restore");
+        assertThatThrownBy(() -> books.settlementsAfter(cursor)).hasMessageContaining("from before a restore");
     }
 
     @Test
-    void oldRowsGoAndACursorFromBeforeThemIsRefused() {
-        IntStream.range(0, 700).forEach(n -> books.trade("B/" + n, "C", "alder", 1, 5_000));
+    void aContractsRowsStayUntilItsNameIsFreedAndThenGoTogether() {
+        crowd(books, "C", 700);
+        books.trade("ann", "D", "alder", 5, 5_000);
         books.resolve("C", "", 10_000);
-        SettlementMark end = read(null).end();
-        Command age = new PositionCommand.AgeSettlements(1_000_000);
+        books.resolve("D", "", 10_000);
+        age(books);
+        books.resolve("C", "", 0);
+        books.retire("C");
+        books.sweepAll();
+        age(books);
+        books.restore();
+        assertThat(cash(books.settlements())).isEqualTo(Map.of("C", 0L, "D", 5L));
+        assertThat(books.settlements()).hasSize(3 * 700 + 1);
 
-        assertThat(books.apply(age)).isTrue();
-        assertThat(books.apply(age)).isFalse();
-        assertThat(books.settlements()).hasSize(700);
-        books.nowMicros += 1_000_000;
-        assertThat(books.apply(age)).isTrue();
+        SettlementMark cursor = books.cursor();
+        long bytes = books.ledger.positions().settlements.bytes();
+        books.change(new DeskChange.FreeNames(List.of("C")));
+        assertThat(cash(books.settlements())).isEqualTo(Map.of("D", 5L));
+        age(books);
         books.restore();
 
-        assertThat(books.settlements())
-                .hasSize(188)
-                .first()
-                .extracting(Settlement::number)
-                .isEqualTo(513L);
-        assertThat(read(end).rows()).isEmpty();
-        assertThatThrownBy(() -> read(SettlementMark.START)).hasMessageContaining("no longer kept");
+        assertThat(rows(books)).containsExactly("ann alder 5 10000");
+        assertThat(books.ledger.positions().settlements.bytes()).isLessThan(bytes / 3);
+        assertThat(books.settlementsAfter(cursor)).isEmpty();
+        assertThatThrownBy(() -> books.settlementsAfter(SettlementMark.START)).hasMessageContaining("no longer kept");
     }
 
-    private Settlements.Run read(@Nullable SettlementMark after) {
-        return books.ledger.positions().settlements.after(after).read(holder -> true, Long.MAX_VALUE);
+    @Test
+    void aNameThatIsListedAgainHasOnlyItsNewRows() {
+        books.trade("ann", "C", "alder", 10, 5_000);
+        books.resolve("C", "", 10_000);
+        end(books, "C");
+        books.list("C");
+        books.trade("ann", "C", "alder", 3, 5_000);
+        books.resolve("C", "", 10_000);
+
+        assertThat(rows(books)).containsExactly("ann alder 3 10000");
+        assertThat(cash(books.settlementsAfter(SettlementMark.START))).isEqualTo(Map.of("C", 13L));
+    }
+
+    @Test
+    void aReadKeepsAContractThatIsFreedMeanwhileOrFails() {
+        crowd(books, "C", 1_500);
+        books.resolve("C", "", 10_000);
+        books.sweepAll();
+        books.resolve("C", "", 0);
+        books.retire("C");
+        books.sweepAll();
+        age(books);
+        Ledger before = books.ledger.copy(order -> {});
+
+        List<Settlement> rows = books.settlements(() -> {
+            books.change(new DeskChange.FreeNames(List.of("C")));
+            books.apply(AGE);
+        });
+        assertThat(rows).hasSize(3 * 1_500);
+
+        books.ledger = before;
+        assertThatThrownBy(() -> books.settlements(() -> {
+                    books.change(new DeskChange.FreeNames(List.of("C")));
+                    age(books);
+                }))
+                .hasMessageContaining("took too long");
+    }
+
+    @Test
+    void anUpgradeMendsTheSumsThatAgeHadBrokenAndEndsNoCursor() {
+        BrokerBooks old = new BrokerBooks(Stream.of("ann"), LedgerRules.FROM_0_7);
+        old.list("WHOLE");
+        old.trade("ann", "WHOLE", "alder", 2, 5_000);
+        old.trade("ann", "D", "alder", 5, 5_000);
+        crowd(old, "C", 700);
+        old.resolve("D", "", 10_000);
+        old.resolve("C", "", 10_000);
+        age(old);
+        old.resolve("C", "", 5_000);
+        old.resolve("WHOLE", "", 10_000);
+        SettlementMark cursor = old.cursor();
+
+        old.apply(new ShardCommand.AdoptRules(LedgerRules.CURRENT));
+        old.restore();
+
+        assertThat(cash(old.settlements())).isEqualTo(Map.of("C", 350L, "D", 5L, "WHOLE", 2L));
+        assertThat(old.settlements())
+                .filteredOn(row -> !row.restated())
+                .extracting(Settlement::contract)
+                .containsExactly("WHOLE");
+        assertThat(old.settlementsAfter(cursor)).isEmpty();
+    }
+
+    @Test
+    void aPickThatBringsAFreedNameBackCoversItAgain() {
+        books.trade("B/a", "C", "alder", 10, 5_000);
+        books.resolve("C", "", 10_000);
+        Ledger atFork = books.ledger.copy(order -> {});
+        books.list("OTHER");
+        Desk picked = books.ledger.desk();
+        books.ledger = atFork;
+        books.takeOver();
+        books.resolve("C", "", 5_000);
+        end(books, "C");
+
+        books.meet(picked);
+        books.meet(DeskCopies.pick(books.ledger.desk(), picked.version().id(), 7, "ops", books.nowMicros));
+        books.sweepAll();
+
+        assertThat(rows(books)).containsExactly("B/a alder 10 10000");
+        assertThat(cash(books.settlementsAfter(SettlementMark.START))).isEqualTo(Map.of("C", 10L));
+    }
+
+    private static void crowd(BrokerBooks books, String contract, int customers) {
+        IntStream.range(0, customers).forEach(n -> books.trade("B/" + n, contract, "alder", 1, 5_000));
+    }
+
+    private static void end(BrokerBooks books, String contract) {
+        books.retire(contract);
+        books.change(new DeskChange.FreeNames(List.of(contract)));
+    }
+
+    /** Lets all rows grow old. */
+    private static void age(BrokerBooks books) {
+        books.apply(AGE);
+        books.nowMicros += AGE.keptMicros();
+        assertThat(IntStream.range(0, 10).allMatch(tries -> books.apply(AGE)))
+                .as("it finds more to do for ever")
+                .isFalse();
+    }
+
+    /** In dollars, by contract. */
+    private static Map<String, Long> cash(List<Settlement> rows) {
+        return rows.stream()
+                .collect(Collectors.groupingBy(
+                        Settlement::contract,
+                        Collectors.collectingAndThen(
+                                Collectors.summingLong(Settlement::cashMicros), micros -> micros / 1_000_000)));
     }
 
     private static List<String> rows(BrokerBooks books) {

@@ -10,6 +10,7 @@ import io.crossvenue.core.order.Holders;
 import io.crossvenue.core.position.CustomerPosition;
 import io.crossvenue.core.position.Settlement;
 import io.crossvenue.core.position.SettlementMark;
+import io.crossvenue.core.position.Settlements;
 import io.crossvenue.core.position.Valuation;
 import io.crossvenue.lab.audit.PositionRecord;
 import io.crossvenue.lab.scenario.Scenario;
@@ -97,7 +98,7 @@ final class SimPositions {
             Channel.callOnce(
                     desk,
                     cluster.routers.get(turn % cluster.routers.size()),
-                    front -> front.settlements(shard, "", "", after, Long.MAX_VALUE),
+                    front -> front.settlements(shard, "", "", after, Long.MAX_VALUE, Settlements.BY_CURSOR),
                     run -> {
                         record.settlements(json(run.rows()));
                         boolean last = run.through().equals(run.end());

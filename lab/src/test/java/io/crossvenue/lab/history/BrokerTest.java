@@ -7,6 +7,7 @@ import io.crossvenue.core.desk.Adjustment;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Payout;
+import io.crossvenue.core.desk.Retired;
 import io.crossvenue.core.desk.Role;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.position.Settlement;
@@ -78,7 +79,8 @@ class BrokerTest {
         List<Settlement> rows = new ArrayList<>();
         for (SettlementMark at = SettlementMark.START; !at.equals(end(shard)); ) {
             SettlementMark after = at;
-            Settlements.Run run = routers.ask(front -> front.settlements(shard, "ann", "", after, Long.MAX_VALUE));
+            Settlements.Run run = routers.ask(
+                    front -> front.settlements(shard, "ann", "", after, Long.MAX_VALUE, Settlements.BY_CURSOR));
             rows.addAll(run.rows());
             at = run.through();
         }
@@ -106,7 +108,8 @@ class BrokerTest {
         assertThat(added.through()).isEqualTo(SettlementMark.START);
         assertThat(added.end().number()).isEqualTo(600);
 
-        brief.runFor(15_000);
+        brief.ask(front -> front.change("ops", new DeskChange.Retire(List.of(new Retired("NEW", 0)))));
+        brief.runFor(45_000);
 
         assertThat(brief.refused(brief.send(front -> front.settlementsAt(cursor)))
                         .detail())

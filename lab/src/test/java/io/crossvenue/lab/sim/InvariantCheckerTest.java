@@ -66,7 +66,8 @@ class InvariantCheckerTest {
         long number = ledger.lastNumber();
         ledger.apply(
                 new Command.Route(
-                        number, new Intent(listing, 5_200, 100_00, false, 0, 100, "", 0, false, 0, null, paidMicros, 0)),
+                        number,
+                        new Intent(listing, 5_200, 100_00, false, 0, 100, "", 0, false, 0, null, paidMicros, 0)),
                 2);
         String child = ledger.orders().byNumber(number).children().get(0).id();
         List<Execution> fills = List.of(new Execution("x", 5_200, 100_00, 0));

@@ -243,9 +243,13 @@ public interface Front {
      */
     CompletableFuture<List<Settlements.Run>> settlementsAt(List<SettlementMark> places);
 
-    /** Some of the shard's settlements after the place, through that number at most. An empty name stands for any. */
+    /**
+     * Some of the shard's settlements after the place, through that number at most. An empty name stands for any.
+     *
+     * @param freedAtStart see {@link Settlements.Part}
+     */
     CompletableFuture<Settlements.Run> settlements(
-            int shard, String trader, String account, SettlementMark after, long throughNumber);
+            int shard, String trader, String account, SettlementMark after, long throughNumber, long freedAtStart);
 
     /**
      * Fails with {@code CONFLICT} if one of these, who are to become brokers or cease to be, has an open order or a position.

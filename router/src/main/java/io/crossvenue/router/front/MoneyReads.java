@@ -49,15 +49,19 @@ final class MoneyReads {
                         shard -> settlements(
                                 shard,
                                 new Call.ShowSettlements(
-                                        "", "", shard < places.size() ? places.get(shard) : otherwise, 0))),
+                                        "",
+                                        "",
+                                        shard < places.size() ? places.get(shard) : otherwise,
+                                        0,
+                                        Settlements.BY_CURSOR))),
                 starts -> starts.size() < places.size()
                         ? CompletableFuture.failedFuture(Settlements.otherHistory())
                         : CompletableFuture.completedFuture(starts));
     }
 
     CompletableFuture<Settlements.Run> settlements(
-            int shard, String trader, String account, SettlementMark after, long throughNumber) {
-        return settlements(shard, new Call.ShowSettlements(trader, account, after, throughNumber));
+            int shard, String trader, String account, SettlementMark after, long throughNumber, long freedAtStart) {
+        return settlements(shard, new Call.ShowSettlements(trader, account, after, throughNumber, freedAtStart));
     }
 
     private CompletableFuture<Settlements.Run> settlements(int shard, Call.ShowSettlements query) {

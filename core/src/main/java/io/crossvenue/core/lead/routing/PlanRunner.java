@@ -116,7 +116,9 @@ record PlanRunner(
             return null;
         }
         int tick = liquidity.rules(book).tick();
-        int worstEach = order.terms().inDollars() ? Spending.worst(liquidity, book, order.terms()).each(price, size) : 0;
+        int worstEach = order.terms().inDollars()
+                ? Spending.worst(liquidity, book, order.terms()).each(price, size)
+                : 0;
         try {
             proposals.propose(new Command.Route(
                     order.number(),
@@ -132,7 +134,8 @@ record PlanRunner(
                             false,
                             0,
                             gateway.terms().finality().stored(),
-                            paidForSpeedMicros, worstEach)));
+                            paidForSpeedMicros,
+                            worstEach)));
         } catch (Refusal bug) {
             events.accept(RoutingEvent.INTENT_REFUSED);
             if (++work.intentsRefused == REFUSED_INTENTS_MAX) {

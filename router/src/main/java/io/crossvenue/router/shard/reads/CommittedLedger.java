@@ -64,10 +64,14 @@ public final class CommittedLedger {
         return ledger.get().positions().ends.forgottenMicros();
     }
 
-    Settlements.Part settlements(@Nullable SettlementMark after) {
+    Settlements.Part settlements(@Nullable SettlementMark after, long freedAtStart) {
         ledger.get().positions().requireComplete();
         ledger.get().positions().afterPicks().requireNoDoubt();
-        return ledger.get().positions().settlements.after(after);
+        Settlements all = ledger.get().positions().settlements;
+        if (after == null) {
+            return all.fromStart();
+        }
+        return freedAtStart == Settlements.BY_CURSOR ? all.after(after) : all.fromStart(after, freedAtStart);
     }
 
     History history() {

@@ -117,7 +117,7 @@ public final class PositionReads {
     }
 
     private void settlements(Caller caller, Call.ShowSettlements call) {
-        Settlements.Part part = committed.settlements(call.after());
+        Settlements.Part part = committed.settlements(call.after(), call.freedAtStart());
         Predicate<String> wanted =
                 holder -> (call.trader().isEmpty() || call.trader().equals(Holders.trader(holder)))
                         && (call.account().isEmpty() || call.account().equals(Holders.account(holder)));
