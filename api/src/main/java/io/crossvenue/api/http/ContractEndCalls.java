@@ -34,7 +34,9 @@ final class ContractEndCalls {
                         .name()
                 : Payout.ALL_VENUES;
         Payout payout = new Payout(name, venue, body.limit("payout"), false, 0);
-        return changeResults(call, name, new DeskChange.Resolve(List.of(payout)));
+        boolean retired = editor.desk().ends().retired(name) != null;
+        return changeResults(
+                call, name, retired ? new DeskChange.CorrectResult(payout) : new DeskChange.Resolve(List.of(payout)));
     }
 
     CompletableFuture<HttpAnswer> withdrawResults(HttpCall call) {
@@ -45,7 +47,12 @@ final class ContractEndCalls {
     private CompletableFuture<HttpAnswer> changeResults(HttpCall call, String name, DeskChange change) {
         return editor.change(call, change)
                 .thenApply(desk -> HttpAnswer.ok(
-                        DeskEditor.contract(desk, name), DeskJson.contract(front.shards(), front.clockMicros())));
+                        evenIfRetired(desk, name), DeskJson.contract(front.shards(), front.clockMicros())));
+    }
+
+    private static Contract evenIfRetired(Desk desk, String name) {
+        Retired gone = desk.ends().retired(name);
+        return gone == null ? DeskEditor.contract(desk, name) : new Contract(name, "", List.of()).onShard(gone.shard());
     }
 
     CompletableFuture<HttpAnswer> retire(HttpCall call) {

@@ -37,6 +37,8 @@ public final class ChangeSummary {
             return some("contracts", put.contracts(), ChangeSummary::contract);
         } else if (change instanceof DeskChange.Resolve resolve) {
             return some(resolve.what(), resolve.rows(), ChangeSummary::payout);
+        } else if (change instanceof DeskChange.CorrectResult correct) {
+            return "after its retirement, " + payout(correct.payout());
         } else if (change instanceof DeskChange.WithdrawResults withdraw) {
             return "withdrew the results of " + withdraw.contract();
         } else if (change instanceof DeskChange.Retire retire) {

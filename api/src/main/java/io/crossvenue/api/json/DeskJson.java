@@ -143,10 +143,13 @@ public final class DeskJson {
 
     public static void contract(JsonOut out, Contract contract, Shards shards, long wallMicros) {
         Desk desk = shards.desk();
-        out.text("name", contract.name())
-                .text("title", contract.title())
-                .word("state", ContractState.of(desk, contract, wallMicros))
-                .textIfAny("event", contract.event())
+        out.text("name", contract.name()).text("title", contract.title());
+        if (desk.ends().retired(contract.name()) == null) {
+            out.word("state", ContractState.of(desk, contract, wallMicros));
+        } else {
+            out.text("state", "retired");
+        }
+        out.textIfAny("event", contract.event())
                 .time("closesAt", contract.closesAtMicros())
                 .number("shard", shards.of(contract))
                 .list(
@@ -174,7 +177,7 @@ public final class DeskJson {
 
     /** A venue that no longer lists the contract is left out, unless its result was given by name. */
     private static void results(JsonOut out, Contract contract, Desk desk) {
-        Resolution resolution = desk.ends().resolution(contract.name());
+        Resolution resolution = desk.ends().lastResults(contract.name());
         if (resolution.isEmpty()) {
             return;
         }

@@ -52,8 +52,14 @@ public final class ContractEnds {
     /** The retired names that the earlier desk had taken, and that have been freed since. */
     public List<String> freedSince(ContractEnds earlier) {
         return retired.differences(earlier.retired).stream()
-                .filter(name -> earlier.retired(name) != null)
+                .filter(name -> earlier.retired(name) != null && !hasSameRetirement(name, earlier))
                 .toList();
+    }
+
+    /** Whether one contract has retired under this name in both, though its results may have been corrected in either. */
+    public boolean hasSameRetirement(String name, ContractEnds other) {
+        Retired own = retired(name);
+        return own != null && own.isSameAs(other.retired(name));
     }
 
     /** The names that have retired since the earlier desk, whether or not it had their contracts. */
@@ -82,6 +88,16 @@ public final class ContractEnds {
                     (contract, edited) -> (edited == null ? resolution(contract) : edited).with(payout, atMicros));
         }
         return new ContractEnds(resolutions.with(edits), retired);
+    }
+
+    ContractEnds correcting(Payout payout, long atMicros) {
+        Retired gone = retired(payout.contract());
+        return gone == null
+                ? resolving(List.of(payout), atMicros)
+                : new ContractEnds(
+                        resolutions,
+                        retired.with(
+                                Map.of(gone.contract(), gone.with(gone.results().with(payout, atMicros)))));
     }
 
     ContractEnds withdrawing(String contract, Predicate<Payout> withdrawn, long atMicros) {

@@ -31,7 +31,10 @@ record ContractRows(List<Adjustment> adjustments, List<Payout> payouts, List<Ret
         return new ContractRows(
                 adjustments.stream().filter(row -> row.atMicros() <= micros).toList(),
                 payouts.stream().filter(row -> row.atMicros() <= micros).toList(),
-                retirement.stream().filter(row -> row.atMicros() <= micros).toList());
+                retirement.stream()
+                        .filter(row -> row.atMicros() <= micros)
+                        .map(row -> row.correctedThrough(micros))
+                        .toList());
     }
 
     boolean areAllIn(Desk later) {
@@ -40,6 +43,6 @@ record ContractRows(List<Adjustment> adjustments, List<Payout> payouts, List<Ret
                 && payouts.stream()
                         .allMatch(
                                 row -> later.ends().lastResults(row.contract()).mayHaveHad(row))
-                && retirement.stream().allMatch(row -> row.equals(later.ends().retired(row.contract())));
+                && retirement.stream().allMatch(row -> row.isSameAs(later.ends().retired(row.contract())));
     }
 }

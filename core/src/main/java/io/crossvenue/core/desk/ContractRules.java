@@ -15,6 +15,10 @@ public final class ContractRules {
                 .forEach(put -> put.contracts().forEach(contract -> checkContract(desk, contract)));
         DeskChanges.each(change, DeskChange.Resolve.class)
                 .forEach(resolve -> resolve.rows().forEach(payout -> checkPayout(desk, payout)));
+        DeskChanges.each(change, DeskChange.CorrectResult.class)
+                .map(DeskChange.CorrectResult::payout)
+                .filter(payout -> desk.ends().retired(payout.contract()) == null)
+                .forEach(payout -> checkPayout(desk, payout));
         DeskChanges.each(change, DeskChange.Adjust.class)
                 .forEach(adjust -> adjust.rows().forEach(adjustment -> checkAdjustment(desk, adjustment)));
     }

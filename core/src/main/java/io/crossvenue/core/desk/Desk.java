@@ -478,6 +478,8 @@ public final class Desk {
             contracts = contracts.with(put.contracts());
         } else if (change instanceof DeskChange.Resolve resolve) {
             ends = ends.resolving(resolve.rows(), atMicros);
+        } else if (change instanceof DeskChange.CorrectResult correct) {
+            ends = ends.correcting(correct.payout(), atMicros);
         } else if (change instanceof DeskChange.WithdrawResults withdraw) {
             Contract contract = known("contract", this::contract, withdraw.contract());
             ends = ends.withdrawing(

@@ -51,6 +51,9 @@ public sealed interface DeskChange {
         }
     }
 
+    /** Gives a result to a contract that has retired, while its name is taken. */
+    record CorrectResult(Payout payout) implements DeskChange {}
+
     /** Takes back operators' results for the contract, and those reported by venues that no longer list it. */
     record WithdrawResults(String contract) implements DeskChange {}
 

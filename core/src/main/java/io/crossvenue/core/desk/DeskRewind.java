@@ -133,8 +133,10 @@ public final class DeskRewind {
         return Desk.EMPTY.recalling(
                 new DeskChange.Together(List.of(
                         new DeskChange.PutVenues(List.copyOf(desk.venues())),
-                        new DeskChange.Retire(
-                                retired.stream().filter(row -> !isOwn(row)).toList()),
+                        new DeskChange.Retire(retired.stream()
+                                .filter(row -> !isOwn(row))
+                                .map(row -> row.correctedThrough(forkMicros))
+                                .toList()),
                         new DeskChange.PutContracts(contracts.toList()),
                         new DeskChange.Resolve(payouts.toList()),
                         new DeskChange.Adjust(adjustments.toList()))),
@@ -157,7 +159,7 @@ public final class DeskRewind {
     /** One with no date was inferred from a whole copy. If it came before the fork, the picked copy makes it again. */
     private boolean isOwn(Retired row) {
         return (row.atMicros() == 0 || row.atMicros() > forkMicros)
-                && !row.equals(picked.ends().retired(row.contract()));
+                && !row.isSameAs(picked.ends().retired(row.contract()));
     }
 
     private boolean isOwn(Adjustment row) {

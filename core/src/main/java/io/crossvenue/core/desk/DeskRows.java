@@ -74,6 +74,8 @@ public final class DeskRows {
             return resolve.rows().stream()
                     .filter(payout -> !payout.reported())
                     .map(payout -> new Row(Table.RESULTS, payout.contract()));
+        } else if (part instanceof DeskChange.CorrectResult correct) {
+            return row(Table.RESULTS, correct.payout().contract());
         } else if (part instanceof DeskChange.WithdrawResults withdraw) {
             return row(Table.RESULTS, withdraw.contract());
         } else if (part instanceof DeskChange.PutTraders put) {

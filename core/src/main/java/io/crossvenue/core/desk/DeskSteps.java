@@ -46,6 +46,7 @@ public final class DeskSteps {
             for (FreedContract.Ending ending :
                     FreedContract.endings(start, freed(start, next, span(before, next, news)))) {
                 way.adjustWhileListed(ending.adjust().rows(), ending.retire().rows());
+                way.correct(ending.retire().rows());
                 way.take(ending.retire());
                 way.take(ending.free());
             }
@@ -128,6 +129,24 @@ public final class DeskSteps {
                     .toList();
             take(new DeskChange.Together(
                     List.of(new DeskChange.PutContracts(unknown), new DeskChange.Adjust(adjustments))));
+        }
+    }
+
+    /** Takes the results that were given after these had retired. */
+    private void correct(List<Retired> ends) {
+        List<DeskChange> missed = new ArrayList<>();
+        for (Retired end : ends) {
+            Retired known = desk.ends().retired(end.contract());
+            if (known != null) {
+                end.results()
+                        .history()
+                        .filter(word -> word.atMicros()
+                                > Math.max(known.atMicros(), known.results().lastMicros()))
+                        .forEach(word -> missed.add(new DeskChange.CorrectResult(word)));
+            }
+        }
+        if (!missed.isEmpty()) {
+            take(new DeskChange.Together(missed));
         }
     }
 

@@ -84,8 +84,12 @@ public record Resolution(List<Payout> words, List<Payout> replaced) {
                     replaced.get(0).contract() + " has had over " + REPLACED_MAX
                             + " results, and the earliest are no longer kept; begin the span after its last one");
         }
+        return through(micros - 1);
+    }
+
+    Resolution through(long micros) {
         Resolution then = NONE;
-        for (Payout word : history().filter(word -> word.atMicros() < micros).toList()) {
+        for (Payout word : history().filter(word -> word.atMicros() <= micros).toList()) {
             then = then.with(word, micros);
         }
         return then;

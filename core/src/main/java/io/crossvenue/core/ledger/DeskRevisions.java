@@ -100,6 +100,10 @@ final class DeskRevisions {
         for (Order order : Relisting.displaced(ledger.orders(), before, next, newest)) {
             ledger.stop(order, Stop.RELISTED, newest.by(), atMicros);
         }
+        if (ledger.rules().atLeast(LedgerRules.FROM_0_7_1)) {
+            ledger.positions().noteFormerSymbols(before, next, ledger.lastNumber());
+            ledger.positions().noteBookedFills(before, next);
+        }
         if (ledger.rules().atLeast(LedgerRules.FROM_0_6)) {
             stepBooks(before, next, news, atMicros);
         } else {

@@ -99,6 +99,14 @@ public sealed interface PositionCommand extends Command {
         }
     }
 
+    /** The leader has found that each lost fill which the desk has booked counts once. */
+    record BookedFillsChecked() implements PositionCommand {
+        @Override
+        public boolean applyTo(Ledger ledger, long atMicros) {
+            return ledger.positions().bookedFillsChecked();
+        }
+    }
+
     /** An operator has mended the positions that a pick could not take back. */
     record PositionsChecked(String by) implements PositionCommand {
         @Override

@@ -244,12 +244,12 @@ public final class PositionBookings {
         boolean gone = desk.contract(contract) == null;
         if (gone && table.keepsRecords()) {
             positions.ends.finishForgetting(contract, desk);
-            table.revive(holder, contract, desk.ends().lastResults(contract));
+            table.revive(holder, contract, positions.sweeps.valued(holder, contract, desk));
         }
         change(holder, contract, desk, settling(holder, contract, desk, change));
         if (gone) {
             if (Holders.isCustomer(holder)) {
-                table.retire(holder, contract, desk.ends().lastResults(contract));
+                table.retire(holder, contract, positions.sweeps.valued(holder, contract, desk));
             }
             positions.ends.retireTraders(contract, desk);
         }

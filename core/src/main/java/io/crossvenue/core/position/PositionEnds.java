@@ -208,7 +208,15 @@ public final class PositionEnds {
                     TraderPosition position = table.lastOf(trader, contract);
                     positions.settlements.book(new PositionKey(trader, contract), position, paid, position, due);
                 });
-        positions.sweeps.settle(contract, paid, due);
+        boolean retired = next.ends().hasSameRetirement(contract, before.ends());
+        if (retired) {
+            positions
+                    .in(PositionTable.RETIRED + contract)
+                    .traders()
+                    .forEach(trader -> table.revive(trader, contract, paid));
+            table.retire(contract, due);
+        }
+        positions.sweeps.settle(retired ? Sweep.Kind.CORRECT : Sweep.Kind.SETTLE, contract, paid, due);
     }
 
     private void retireIfGone(String contract, Desk desk) {

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param customers in the order of their names
  * @param losses null under the rules of releases up to 0.7.0
  * @param paidMarkets null under the rules of releases up to 0.7.0
+ * @param bookedFillsUnchecked see {@link Positions#bookedFillsUnchecked}
  */
 public record PositionState(
         @Nullable Start start,
@@ -39,7 +40,9 @@ public record PositionState(
         List<OfCustomer> customers,
         List<Sweep> sweeps,
         LossBook.@Nullable Rows losses,
-        PaidMarkets.@Nullable State paidMarkets) {
+        PaidMarkets.@Nullable State paidMarkets,
+        List<FormerSymbols.Row> formerSymbols,
+        boolean bookedFillsUnchecked) {
     public static final PositionState NONE = new PositionState(
             null,
             List.of(),
@@ -57,9 +60,12 @@ public record PositionState(
             List.of(),
             List.of(),
             null,
-            null);
+            null,
+            List.of(),
+            false);
 
     public PositionState {
+        formerSymbols = Objects.requireNonNullElse(formerSymbols, List.of());
         customers = Objects.requireNonNullElse(customers, List.of());
         sweeps = Objects.requireNonNullElse(sweeps, List.of());
         freed = Objects.requireNonNullElse(freed, FreedPositions.NONE);
@@ -151,7 +157,8 @@ public record PositionState(
             FreedPositions withRows,
             List<SettlementPage> pages,
             @Nullable LossBook book,
-            PaidMarkets.@Nullable State paid) {
+            PaidMarkets.@Nullable State paid,
+            FormerSymbols former) {
         List<OfTrader> all = new ArrayList<>();
         new TreeMap<>(view.traders)
                 .forEach((trader, own) -> all.add(new OfTrader(trader, own.contracts(), own.rows(), own.retired())));
@@ -172,7 +179,9 @@ public record PositionState(
                 view.customers.stored(),
                 sweeps,
                 book == null ? null : book.rows(),
-                paid);
+                paid,
+                List.copyOf(former.all()),
+                bookedFillsUnchecked);
     }
 
     /** With other values for the two parts that can have millions of rows. */
@@ -194,6 +203,8 @@ public record PositionState(
                 otherCustomers,
                 sweeps,
                 losses,
-                paidMarkets);
+                paidMarkets,
+                formerSymbols,
+                bookedFillsUnchecked);
     }
 }

@@ -5,7 +5,7 @@ import io.crossvenue.core.desk.Resolution;
 /**
  * Work that is left to do for each customer in one contract. It is stored.
  *
- * @param paid for {@link Kind#SETTLE}, the results that the customers after {@code through} have been paid by
+ * @param paid for a kind that pays, the results that the customers after {@code through} have been paid by
  * @param due and those that the others have
  * @param through the last customer that it has visited; empty at first
  */
@@ -15,13 +15,19 @@ public record Sweep(Kind kind, String contract, Resolution paid, Resolution due,
         RETIRE(8),
         FORGET(4),
         /** Forgets too, but first adds the position to its name's row of {@link FreedPositions}. */
-        FREE(6);
+        FREE(6),
+        /** Settles a contract that has retired, and values each position again for its broker's lasting total. */
+        CORRECT(16);
 
         /** About how long it takes for one customer, beside the others. */
         final int work;
 
         Kind(int work) {
             this.work = work;
+        }
+
+        boolean pays() {
+            return this == SETTLE || this == CORRECT;
         }
 
         boolean forgets() {

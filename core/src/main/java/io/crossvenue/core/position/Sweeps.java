@@ -9,9 +9,9 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -59,9 +59,18 @@ final class Sweeps {
 
     /** The results by which the holder has been paid so far. */
     Resolution paid(String holder, String contract, Desk desk) {
+        return reached(holder, contract, desk, Sweep.Kind::pays);
+    }
+
+    /** The results at which a retired position of the holder's counts in the lasting total. */
+    Resolution valued(String holder, String contract, Desk desk) {
+        return reached(holder, contract, desk, Sweep.Kind.CORRECT::equals);
+    }
+
+    private Resolution reached(String holder, String contract, Desk desk, Predicate<Sweep.Kind> kinds) {
         if (!isEmpty() && Holders.isCustomer(holder)) {
             for (Sweep sweep : byContract.getOrDefault(contract, List.of())) {
-                if (sweep.kind() == Sweep.Kind.SETTLE) {
+                if (kinds.test(sweep.kind())) {
                     return holder.compareTo(sweep.through()) <= 0 ? sweep.due() : sweep.paid();
                 }
             }
@@ -70,14 +79,14 @@ final class Sweeps {
     }
 
     /** Venues report one after another, so a sweep that has not begun takes the newer results too. */
-    void settle(String contract, Resolution paid, Resolution due) {
+    void settle(Sweep.Kind kind, String contract, Resolution paid, Resolution due) {
         List<Sweep> waiting = byContract.getOrDefault(contract, List.of());
         Sweep last = waiting.isEmpty() ? null : waiting.get(waiting.size() - 1);
-        if (last != null && last.kind() == Sweep.Kind.SETTLE && last.through().isEmpty()) {
-            waiting.set(waiting.size() - 1, new Sweep(Sweep.Kind.SETTLE, contract, last.paid(), due, ""));
+        if (last != null && last.kind() == kind && last.through().isEmpty()) {
+            waiting.set(waiting.size() - 1, new Sweep(kind, contract, last.paid(), due, ""));
         } else if (table.venues().stream().anyMatch(venue -> payout(paid, venue) != payout(due, venue))
                 || last != null) {
-            addIfAnyone(new Sweep(Sweep.Kind.SETTLE, contract, paid, due, ""));
+            addIfAnyone(new Sweep(kind, contract, paid, due, ""));
         }
     }
 
@@ -127,7 +136,7 @@ final class Sweeps {
 
     /** Returns how much of the work is not used up. */
     private long advance(String contract, long work, Desk desk) {
-        List<Sweep> sweeps = Objects.requireNonNullElse(byContract.remove(contract), List.of());
+        List<Sweep> sweeps = byContract.getOrDefault(contract, List.of());
         List<FreedPositions.Held> freed = new ArrayList<>();
         long left = work;
         while (left > 0 && !sweeps.isEmpty()) {
@@ -144,6 +153,7 @@ final class Sweeps {
                 sweeps.set(0, sweep.at(customer));
             }
         }
+        byContract.remove(contract); // It goes behind the other contracts.
         sweeps.forEach(this::add);
         if (!freed.isEmpty()) {
             keepFreed.accept(contract, freed);
@@ -154,11 +164,15 @@ final class Sweeps {
     private void visit(Sweep sweep, String customer, Desk desk) {
         String contract = sweep.contract();
         switch (sweep.kind()) {
-            case SETTLE -> {
+            case SETTLE, CORRECT -> {
                 TraderPosition position = table.lastOf(customer, contract);
                 settlements.book(new PositionKey(customer, contract), position, sweep.paid(), position, sweep.due());
+                if (sweep.kind() == Sweep.Kind.CORRECT) {
+                    table.revive(customer, contract, sweep.paid());
+                    table.retire(customer, contract, sweep.due());
+                }
             }
-            case RETIRE -> table.retire(customer, contract, desk.ends().lastResults(contract));
+            case RETIRE -> table.retire(customer, contract, valued(customer, contract, desk));
             case FORGET, FREE -> forgottenMicros = Math.max(forgottenMicros, table.forgetRetired(customer, contract));
         }
     }
@@ -166,7 +180,7 @@ final class Sweeps {
     /** A late trade retires its own position at once, so those that are to be settled can be on either side. */
     private @Nullable String nextCustomer(Sweep sweep) {
         boolean forgets = sweep.kind().forgets();
-        boolean withRetired = forgets || (sweep.kind() == Sweep.Kind.SETTLE);
+        boolean withRetired = forgets || sweep.kind().pays();
         String live = forgets ? null : table.in(sweep.contract()).customerAfter(sweep.through());
         String retired =
                 withRetired ? table.in(PositionTable.RETIRED + sweep.contract()).customerAfter(sweep.through()) : null;

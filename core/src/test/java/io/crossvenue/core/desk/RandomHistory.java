@@ -47,7 +47,7 @@ final class RandomHistory {
     }
 
     private DeskChange draw(Desk desk, long atMicros) {
-        return switch (random.nextInt(22)) {
+        return switch (random.nextInt(23)) {
             case 0, 1, 2 -> new DeskChange.PutContracts(some(names, this::contract));
             case 3, 4, 5 -> new DeskChange.Adjust(some(names, id -> adjustment(desk, id + random.nextInt(3))));
             case 6 ->
@@ -56,6 +56,7 @@ final class RandomHistory {
             case 10 -> new DeskChange.WithdrawResults(any(desk.contracts()).name());
             case 11, 12, 13 -> new DeskChange.Retire(some(paid(desk), name -> new Retired(name, 0)));
             case 14, 15 -> new DeskChange.FreeNames(some(desk.ends().retired(), Retired::contract));
+            case 22 -> new DeskChange.CorrectResult(payout(new Contract(any(desk.ends().retired()).contract(), "", List.of())));
             default -> drawSetting(desk, atMicros);
         };
     }

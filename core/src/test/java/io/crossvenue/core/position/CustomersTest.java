@@ -148,7 +148,9 @@ class CustomersTest {
         books.meet(newest);
         books.sweepAll();
 
-        assertThat(books.settlementsAfter(SettlementMark.START)).hasSize(CROWD).allMatch(row -> row.cashMicros() == 2_000_000);
+        assertThat(books.settlementsAfter(SettlementMark.START))
+                .hasSize(CROWD)
+                .allMatch(row -> row.cashMicros() == 2_000_000);
         assertThat(brokersRetiredCash()).isEqualTo(CROWD * 1_000_000L);
         assertThat(books.ledger.frozenState().get().positions().customers()).isEmpty();
     }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.DeskCopies;
+import io.crossvenue.core.desk.Payout;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.ledger.LedgerRules;
 import io.crossvenue.core.ledger.PositionCommand;
@@ -18,6 +19,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SettlementsTest {
     private static final PositionCommand.AgeSettlements AGE = new PositionCommand.AgeSettlements(1_000_000);
@@ -190,6 +193,83 @@ class SettlementsTest {
 
         assertThat(rows(books)).containsExactly("B/a alder 10 10000");
         assertThat(cash(books.settlementsAfter(SettlementMark.START))).isEqualTo(Map.of("C", 10L));
+    }
+
+    @Test
+    void aResultThatIsCorrectedAfterRetirementChangesTheRowsAndTheLastingTotals() {
+        crowd(books, "C", 700);
+        Order busted = books.trade("B/99", "C", "alder", 4, 5_000);
+        books.trade("ann", "C", "alder", 10, 5_000);
+        books.resolve("C", "", 10_000);
+        books.retire("C");
+
+        correct(books, 0);
+        books.bust(busted);
+        IntStream.range(0, 8).forEach(slice -> books.apply(new PositionCommand.SweepCustomers()));
+        correct(books, 2_000);
+        books.restore();
+        books.sweepAll();
+
+        assertThat(cash(books.settlements())).isEqualTo(Map.of("C", 142L));
+        assertThat(retiredDollars("ann")).isEqualTo(-3);
+        assertThat(retiredDollars("B")).isEqualTo(-210);
+        assertThat(books.ledger.positions().contracts()).isEmpty();
+    }
+
+    @Test
+    void aShardThatHearsOfACorrectionAndTheFreedNameAtOncePaysTheCorrection() {
+        books.trade("B/a", "C", "alder", 10, 5_000);
+        books.resolve("C", "", 10_000);
+        books.retire("C");
+        Ledger behind = books.ledger.copy(order -> {});
+        correct(books, 0);
+        books.change(new DeskChange.FreeNames(List.of("C")));
+        Desk newest = books.ledger.desk();
+
+        books.ledger = behind;
+        books.meet(newest);
+
+        assertThat(cash(books.settlementsAfter(SettlementMark.START))).isEqualTo(Map.of("C", 0L));
+        assertThat(retiredDollars("B")).isEqualTo(-5);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aPickTakesBackTheDroppedCopysCorrection(boolean freed) {
+        books.trade("B/a", "C", "alder", 10, 5_000);
+        books.trade("ann", "C", "alder", 2, 5_000);
+        books.resolve("C", "", 10_000);
+        books.retire("C");
+        Ledger atFork = books.ledger.copy(order -> {});
+        books.list("OTHER");
+        Desk picked = books.ledger.desk();
+        books.ledger = atFork;
+        books.takeOver();
+        correct(books, 0);
+        if (freed) {
+            books.change(new DeskChange.FreeNames(List.of("C")));
+        }
+
+        books.meet(picked);
+        books.meet(DeskCopies.pick(books.ledger.desk(), picked.version().id(), 7, "ops", books.nowMicros));
+        books.sweepAll();
+
+        assertThat(cash(books.settlements())).isEqualTo(Map.of("C", 12L));
+        assertThat(cash(books.settlementsAfter(SettlementMark.START))).isEqualTo(Map.of("C", 12L));
+        assertThat(List.of(retiredDollars("B"), retiredDollars("ann"))).containsExactly(5L, 1L);
+    }
+
+    private long retiredDollars(String trader) {
+        return books.ledger
+                        .positions()
+                        .view(trader)
+                        .retired(books.ledger.desk())
+                        .cashMicros()
+                / 1_000_000;
+    }
+
+    private static void correct(BrokerBooks books, int price) {
+        books.change(new DeskChange.CorrectResult(new Payout("C", "", price, false, 0)));
     }
 
     private static void crowd(BrokerBooks books, String contract, int customers) {

@@ -18,6 +18,7 @@ import io.crossvenue.core.order.TimeInForce;
 import io.crossvenue.core.position.Valuation;
 import io.crossvenue.venue.config.VenueSettings;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -62,6 +63,27 @@ class BookedFillsTest {
             assertThat(books()).isEqualTo(truth);
         }
         assertThat(alerts()).noneMatch(text -> text.contains("admin unadjust"));
+    }
+
+    @Test
+    void noReadCountsItTwiceWhileTheShardThatHasItBackIsStillChecking() {
+        trade();
+        List<FolderBackup> withFill = backUp();
+        restore(withoutFill);
+        book(ID, note());
+        withFill.forEach(backup -> backup.node().machine.powerOff());
+        withFill.forEach(FolderBackup::restoreAndStart);
+
+        List<Long> sizes = new ArrayList<>();
+        for (int millis = 0; millis < 10_000; millis += 2) {
+            routers.nodes
+                    .get(0)
+                    .send(front -> front.positions(ANN.name(), CONTRACT, "", 10)
+                            .thenAccept(page -> sizes.add(page.rows().get(0).size())));
+            routers.runFor(2);
+        }
+
+        assertThat(sizes).isNotEmpty().containsOnly(11_00L);
     }
 
     @Test

@@ -21,6 +21,7 @@ import io.crossvenue.venue.config.Faults;
 import io.crossvenue.venue.config.VenueEvent;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -117,6 +118,30 @@ class ContractLifeTest {
                 .contains("C0 has retired");
 
         routers.await(() -> routers.order("bought").netFilled() == 0);
+    }
+
+    @Test
+    void aVenuesCorrectionAfterRetirementRaisesAnAlertAndCanBeBooked() {
+        routers.trade("bought", 10);
+        routers.play(new VenueEvent.Resolve("C0", BigDecimal.ONE));
+        routers.await(() -> !desk().ends().resolution("C0").isEmpty());
+        change(new DeskChange.Retire(List.of(new Retired("C0", 0))));
+        long paid = retiredCashMicros();
+        routers.leader().host.kill();
+        routers.awaitReady();
+
+        routers.play(new VenueEvent.Resolve("C0", BigDecimal.ZERO));
+
+        routers.await(() -> routers.ask(front -> front.health(0)).alerts().stream()
+                .anyMatch(alert -> alert.text().endsWith("admin resolve C0 --venue alder --payout 0.00")));
+        change(new DeskChange.CorrectResult(new Payout("C0", "alder", 0, false, 0)));
+        assertThat(retiredCashMicros()).isEqualTo(paid - 10_000_000);
+    }
+
+    private long retiredCashMicros() {
+        return Objects.requireNonNull(
+                        routers.ask(front -> front.positions("ann", "", "", 10)).retired())
+                .cashMicros();
     }
 
     @Test

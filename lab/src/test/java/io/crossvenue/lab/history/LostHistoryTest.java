@@ -9,15 +9,19 @@ import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.crossvenue.core.Refusal.Kind;
 import io.crossvenue.core.RefusalCode;
+import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.Kill;
+import io.crossvenue.core.desk.Retired;
 import io.crossvenue.core.history.LostFills;
 import io.crossvenue.core.order.FixOrigin;
+import io.crossvenue.core.order.Listing;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.core.order.OrderRef;
+import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.platform.Disk;
@@ -78,6 +82,32 @@ class LostHistoryTest {
                 .filteredOn(fills ->
                         routers.ask(front -> front.checkLostFills(fills).handle((listed, refusal) -> refusal == null)))
                 .containsExactly(truth);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true", "false"})
+    void aLostChildsFillsDoNotPassOnceAnotherContractHasTakenTheirSymbol(boolean retires) {
+        routers.trade("kept", 7);
+        List<Storage.Image> backups = backUp();
+        String lost = routers.trade("forgotten", 7).children().get(0).id();
+        restore(backups);
+        routers.runFor(120_000);
+        for (DeskChange change : List.of(
+                retires
+                        ? new DeskChange.Retire(List.of(new Retired("C0", 0)))
+                        : new DeskChange.PutContracts(
+                                List.of(new Contract("C0", "", List.of(new Listing("alder", "OTHER", Outcome.YES))))),
+                new DeskChange.PutContracts(
+                        List.of(new Contract("NEXT", "", List.of(new Listing("alder", "C0", Outcome.YES))))))) {
+            routers.ask(front -> front.change("ops", change));
+        }
+        routers.leader().host.kill();
+        routers.awaitReady();
+        LostFills truth = new LostFills(lost, "alder", "C0", Side.BUY, 7_00);
+
+        assertThat(routers.<String>ask(
+                        front -> front.checkLostFills(truth).handle((listed, refusal) -> String.valueOf(refusal))))
+                .contains("C0 may still have had that symbol");
     }
 
     /** The correction comes before the restore, or long after the venue has listed the child. */

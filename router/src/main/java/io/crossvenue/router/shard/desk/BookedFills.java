@@ -11,6 +11,7 @@ import io.crossvenue.core.desk.Revision;
 import io.crossvenue.core.history.History;
 import io.crossvenue.core.history.LostFills;
 import io.crossvenue.core.ledger.Ledger;
+import io.crossvenue.core.ledger.PositionCommand;
 import io.crossvenue.core.ledger.ShardCommand;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Correction;
@@ -33,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * Makes each {@link BookedFill} count once. The adjustment is in the desk and the fill is in this shard, and either can be
  * restored without the other. So the leader asks shard 0 to undo an adjustment whose fill the shard has, and to book the fill
  * again if the shard has lost it since. A shard's orders come and go only between terms, so it looks at its start and when the
- * adjustments change.
+ * adjustments change. No replica shows positions from such a change until the leader has found them right.
  */
 public final class BookedFills {
     private static final long ASK_AGAIN_NS = 250 * Time.MILLIS;
@@ -80,11 +81,24 @@ public final class BookedFills {
 
     private void check(Stream<Adjustment> changed) {
         boolean idle = due.isEmpty();
-        changed.filter(each -> each.id().startsWith(BookedFill.ID_PREFIX) && isOfThisShard(each))
-                .forEach(each -> due.add(each.originalId()));
+        changed.filter(each -> isBooking(each) && isOfThisShard(each)).forEach(each -> due.add(each.originalId()));
         if (idle && !due.isEmpty()) {
             term.after(0, this::readBatch);
+        } else if (idle && committed.positions().bookedFillsUnchecked()) {
+            term.after(0, this::allowReads);
         }
+    }
+
+    /** Adjustments that have yet to commit get a check of their own. */
+    private void allowReads() {
+        if (due.isEmpty()
+                && term.leader.ahead().desk().adjustments().notIn(seen).stream().noneMatch(BookedFills::isBooking)) {
+            term.leader.propose(new PositionCommand.BookedFillsChecked());
+        }
+    }
+
+    private static boolean isBooking(Adjustment adjustment) {
+        return adjustment.id().startsWith(BookedFill.ID_PREFIX);
     }
 
     private void readBatch() {
@@ -107,6 +121,7 @@ public final class BookedFills {
                     if (!due.isEmpty()) {
                         term.after(0, this::readBatch);
                     }
+                    allowReads();
                 },
                 busy -> term.after(ASK_AGAIN_NS, this::readBatch));
     }

@@ -71,9 +71,12 @@ public final class ReportedResults {
             Iterator<Book> books = market.feed(venue.name()).unsavedResults();
             while (books.hasNext() && unsaved.size() < DeskChanges.SLICE_ROWS) {
                 Book book = books.next();
-                Payout saved = desk.ends().resolution(book.contract()).reportedBy(book.venue());
+                Payout saved = desk.ends().lastResults(book.contract()).reportedBy(book.venue());
                 if (saved != null && saved.price() == book.payout()) {
                     books.remove();
+                } else if (market.onlyWatches(book)) {
+                    books.remove();
+                    alertIfCorrected(desk, book);
                 } else {
                     unsaved.add(new Payout(book.contract(), book.venue(), book.payout(), true, 0));
                 }
@@ -87,6 +90,30 @@ public final class ReportedResults {
                             DeskChange.IfStillAt.guarding(desk.version(), new DeskChange.Resolve(unsaved)));
         }
         lastAsked = new HashSet<>(unsaved);
+    }
+
+    /** It is left to an operator, since a venue may have given a retired contract's symbol to its next market. */
+    private void alertIfCorrected(Desk desk, Book book) {
+        Payout paid = desk.ends().lastResults(book.contract()).on(book.venue());
+        if (paid == null || paid.price() == book.payout()) {
+            return;
+        }
+        String payout = Dollars.priceText(book.payout());
+        ShardCommand.Alert alert = new ShardCommand.Alert(
+                "router",
+                "%s has retired with a payout of %s on %s, which now reports %s. If that corrects the same market, run: crossvenue admin resolve %s --venue %s --payout %s"
+                        .formatted(
+                                book.contract(),
+                                Dollars.priceText(paid.price()),
+                                book.venue(),
+                                payout,
+                                book.contract(),
+                                book.venue(),
+                                payout));
+        if (term.leader.ahead().alerts().stream()
+                .noneMatch(old -> old.text().equals(alert.text()) && old.atMicros() >= paid.atMicros())) {
+            term.leader.propose(alert);
+        }
     }
 
     /** Venues can rule differently, but a wrong listing or an operator's slip looks just the same. */

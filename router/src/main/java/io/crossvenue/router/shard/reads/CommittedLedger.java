@@ -1,5 +1,6 @@
 package io.crossvenue.router.shard.reads;
 
+import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.history.History;
 import io.crossvenue.core.ledger.Ledger;
@@ -43,9 +44,21 @@ public final class CommittedLedger {
 
     /** See {@code Positions.view}. Throws a refusal while they are incomplete or in doubt. */
     PositionView positions(String holder) {
+        requireSurePositions();
+        return ledger.get().positions().view(holder);
+    }
+
+    private void requireSurePositions() {
         ledger.get().positions().requireComplete();
         ledger.get().positions().afterPicks().requireNoDoubt();
-        return ledger.get().positions().view(holder);
+        if (ledger.get().positions().bookedFillsUnchecked()) {
+            throw new Refusal(
+                    Refusal.Kind.UNAVAILABLE,
+                    "shard " + ids().shard() + " is checking that its booked lost fills count once; "
+                            + (desk().forked()
+                                    ? "an operator must first pick a copy of the desk"
+                                    : "try again shortly"));
+        }
     }
 
     List<String> heldContracts() {
@@ -65,8 +78,7 @@ public final class CommittedLedger {
     }
 
     Settlements.Part settlements(@Nullable SettlementMark after, long freedAtStart) {
-        ledger.get().positions().requireComplete();
-        ledger.get().positions().afterPicks().requireNoDoubt();
+        requireSurePositions();
         Settlements all = ledger.get().positions().settlements;
         if (after == null) {
             return all.fromStart();
