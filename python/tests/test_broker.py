@@ -7,10 +7,12 @@ import subprocess
 import sys
 from decimal import Decimal
 from pathlib import Path
+from typing import Any
 
+import pytest
 from test_quoter import PYTHON, Cluster, cluster  # noqa: F401
 
-from crossvenue import Client
+from crossvenue import Client, Refused
 
 
 def test_the_example_takes_a_customer_from_an_order_to_a_payout(cluster: Cluster, tmp_path: Path) -> None:  # noqa: F811
@@ -38,3 +40,16 @@ def test_the_example_takes_a_customer_from_an_order_to_a_payout(cluster: Cluster
             assert example.stdout.read() == f"pay {account} 60.00 for 60 of C0 on alder\n"
         finally:
             example.kill()
+
+
+def test_an_account_that_is_none_or_empty_never_stands_for_every_customer(cluster: Cluster) -> None:  # noqa: F811
+    async def check() -> None:
+        async with Client(cluster.urls, cluster.key) as client:
+            unset: Any = None
+            for call in (client.cancel_all, client.settlements):
+                with pytest.raises(ValueError, match="account cannot be None"):
+                    await call(account=unset)
+            with pytest.raises(Refused, match="account must have"):
+                await anext(client.orders(account=""))
+
+    asyncio.run(check())

@@ -31,6 +31,14 @@ def names(name: str, values: Sequence[str]) -> list[str]:
     return list(dict.fromkeys(values))
 
 
+def query(parameters: dict[str, str]) -> dict[str, str]:
+    """A filter that is left out selects more, so None must not pass for that."""
+    for name, value in parameters.items():
+        if value is None:
+            raise ValueError(f"{name} cannot be None; give it a value, or leave it out")
+    return parameters
+
+
 def urls(values: Sequence[str]) -> list[str]:
     for url in names("urls", values):
         if not re.fullmatch(r"\s*https?://[^/\s]\S*\s*", url, re.IGNORECASE):

@@ -10,6 +10,7 @@ from collections.abc import AsyncGenerator, AsyncIterator, Sequence
 from contextlib import asynccontextmanager
 from dataclasses import replace
 from datetime import datetime, timedelta
+from types import EllipsisType
 from typing import Self, TypedDict, Unpack
 from urllib.parse import quote
 
@@ -163,12 +164,13 @@ class Client:
         return self._read(answer) if "orderId" in answer else None
 
     async def cancel_all(
-        self, *, contract: str | None = None, side: Side | None = None, account: str | None = None
+        self, *, contract: str | None = None, side: Side | None = None, account: str | EllipsisType = ...
     ) -> None:
-        given = {"contract": contract, "side": side, "account": account}
-        await self.change(
-            "DELETE", "/v1/orders", None, **{name: value for name, value in given.items() if value is not None}
-        )
+        """To cancel for every account, leave `account` out. None is refused, since it may be a failed look-up."""
+        given = {name: value for name, value in {"contract": contract, "side": side}.items() if value is not None}
+        if not isinstance(account, EllipsisType):
+            given["account"] = account
+        await self.change("DELETE", "/v1/orders", None, **given)
 
     async def order(self, order_id: str) -> Order:
         return self._read(await self.get(_path("orders", order_id)))
@@ -245,11 +247,11 @@ class Client:
 
     async def get(self, path: str, /, **query: str) -> Json:
         """Any read of the API that answers in JSON."""
-        return await self._repeater.send(Request("GET", path, query), self._patience)
+        return await self._repeater.send(Request("GET", path, arguments.query(query)), self._patience)
 
     async def change(self, method: str, path: str, body: Json | None = None, /, **query: str) -> Json:
         """Any change that is safe to repeat. Every attempt says when it was decided, so none undoes a later change."""
-        request = Request(method, path, query, body, self._routers.decide(), urgent=method == "DELETE")
+        request = Request(method, path, arguments.query(query), body, self._routers.decide(), urgent=method == "DELETE")
         return await self._repeater.send(request, self._patience)
 
     async def _enter(self, submit: Request, terms: Json, patience: float) -> Json:

@@ -47,6 +47,7 @@ export function startSearch() {
     event.preventDefault();
     const filter = /** @type {Record<string, string>} */ (Object.fromEntries(new FormData(form)));
     for (const name of ["trader", "contract"]) filter[name] = filter[name].trim();
+    if (!filter.account) delete filter.account;
     for (const end of ["from", "to"]) filter[end] &&= new Date(filter[end]).toISOString();
     show(filter, "");
   });

@@ -62,6 +62,7 @@ class BrokerCommandsTest {
 
         assertThat(terminal.refused("sell C0 40 0.30 --reduce-only --as T1 --account cy"))
                 .contains("account cy of T1 is not long");
+        assertThat(terminal.refused("list --as T1 --account=")).contains("account must have");
         assertThat(terminal.refused("close C0 --as T1")).contains("--account");
         assertThat(terminal.refused("admin trader T1 --role trader")).contains("cannot be given to T1, or taken away");
         Path sheet = Files.writeString(folder.resolve("traders.csv"), "name,role\nT1,trader\n");

@@ -15,7 +15,10 @@ record Cancellation(ChangeRequest request, ApplicationRequest.Cancel message, Su
         ReportedOrder known = request.sessionContext().reportedOrders().get(subject.named());
         boolean found = subject.named() instanceof OrderRef.ById
                 || (known != null && !request.meantAnother(known.order()) && !request.namedSince(known.order()));
-        if (message.origin().replayed() || !found) {
+        boolean accountFits = known != null
+                ? !message.namesAnotherCustomerThan(known.order())
+                : message.account() == null || !request.sessionContext().front().desk().isBroker(request.sessionContext().trader().name());
+        if (message.origin().replayed() || !found || !accountFits) {
             lookUp();
         } else {
             send(subject.named());
@@ -30,6 +33,8 @@ record Cancellation(ChangeRequest request, ApplicationRequest.Cancel message, Su
                         String why =
                                 "stale: this cancel was refused before, or is older than the order; send a new one";
                         refuse(reporter().answered(order), new Refusal(Refusal.Kind.NOT_ALLOWED, why));
+                    } else if (message.namesAnotherCustomerThan(order)) {
+                        refuse(reporter().answered(order), new Refusal(Refusal.Kind.INVALID, "Account(1) is not that of the order"));
                     } else {
                         send(new OrderRef.ById(order.id()));
                     }

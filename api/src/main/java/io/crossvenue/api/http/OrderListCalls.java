@@ -49,7 +49,7 @@ final class OrderListCalls {
                 trader,
                 query.text("contract"),
                 query.text("clientOrderId"),
-                query.text("account"),
+                query.account(),
                 statuses(query.text("status"), openOnly),
                 query.time("from", 0),
                 query.time("to", Long.MAX_VALUE));

@@ -1,5 +1,6 @@
 package io.crossvenue.client.trade;
 
+import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -24,7 +25,7 @@ public abstract class OrderList extends ApiCommand {
     String clientOrderId = "";
 
     @Option(names = "--account", description = "Only this account's.")
-    String account = "";
+    @Nullable String account;
 
     @Option(names = "--status", description = "Only those with one of these statuses, such as filled,expired.")
     String status = "";
@@ -45,11 +46,11 @@ public abstract class OrderList extends ApiCommand {
         ObjectNode all = body();
         ArrayNode orders = all.putArray("orders");
         String cursor = "";
-        String filter = "contract=%s&clientOrderId=%s&account=%s&status=%s&%s&"
+        String filter = "contract=%s&clientOrderId=%s%s&status=%s&%s&"
                 .formatted(
                         ApiClient.escape(contract),
                         ApiClient.escape(clientOrderId),
-                        ApiClient.escape(account),
+                        ApiClient.andIfGiven("account", account),
                         ApiClient.escape(status),
                         entered.query());
         do {

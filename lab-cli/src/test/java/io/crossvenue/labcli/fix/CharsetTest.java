@@ -1,5 +1,6 @@
 package io.crossvenue.labcli.fix;
 
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.labcli.TestCluster;
@@ -39,6 +40,22 @@ class CharsetTest {
             engine.logOn();
 
             engine.expect("150=F|11=Müller|1=Zürich");
+        }
+    }
+
+    @Test
+    void aBrokersAccountIsReadInTheDeclaredCharsetAndGuardsItsCancel() throws Exception {
+        String name = "JOSÉ\u00a0SILVA"; // These bytes are valid UTF-8 too.
+        CLUSTER.call(0, "PUT", "/v1/admin/traders/T2", CLUSTER.info().operatorKey(), Map.of("role", "broker"));
+        try (QuickFixClient engine = engine(2, "LogonTag1=347=ISO-8859-1")) {
+            engine.send(ORDER.replace("Zürich", name) + "C2");
+            engine.expect("150=0|1=" + name);
+            assertThat(CLUSTER.call(0, "GET", "/v1/orders", CLUSTER.key(2), null).findValuesAsText("account")).containsExactly(name);
+
+            engine.send("35=F|11=wrong|41=Müller|1=bob|54=1|55=C2");
+            engine.expect("35=9|11=wrong|58=Account(1) is not that of the order");
+            engine.send("35=F|11=right|41=Müller|1=" + name + "|54=1|55=C2");
+            engine.expect("150=4|11=right");
         }
     }
 

@@ -1,5 +1,7 @@
 package io.crossvenue.api.fix.request;
 
+import java.nio.charset.StandardCharsets;
+import io.crossvenue.fix.FixWriter;
 import io.crossvenue.api.fix.session.Inbound;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.fix.Tag;
@@ -13,7 +15,7 @@ public sealed interface ApplicationRequest {
     static ApplicationRequest read(Inbound message) {
         return switch (message.type()) {
             case "D" -> new NewOrder(Origin.of(message, Tag.CL_ORD_ID), OrderFields.read(message));
-            case "F" -> new Cancel(Origin.of(message, Tag.CL_ORD_ID), OrderTarget.read(message, Tag.ORIG_CL_ORD_ID));
+            case "F" -> new Cancel(Origin.of(message, Tag.CL_ORD_ID), OrderTarget.read(message, Tag.ORIG_CL_ORD_ID), message.optionalText(Tag.ACCOUNT));
             case "G" ->
                 new Replace(
                         Origin.of(message, Tag.CL_ORD_ID),
@@ -71,7 +73,16 @@ public sealed interface ApplicationRequest {
     }
 
     /** OrderCancelRequest. */
-    record Cancel(Origin origin, OrderTarget target) implements Change {}
+    record Cancel(Origin origin, OrderTarget target, @Nullable String account) implements Change {
+        /** An account that ISO-8859-1 cannot hold went out as UTF-8, and an engine may send those bytes back. */
+        public boolean namesAnotherCustomerThan(Order order) {
+            String own = order.terms().options().account();
+            return account != null
+                    && order.forCustomer()
+                    && !account.equals(own)
+                    && (FixWriter.isLatin1(own) || !account.equals(new String(own.getBytes(StandardCharsets.UTF_8), StandardCharsets.ISO_8859_1)));
+        }
+    }
 
     /**
      * OrderCancelReplaceRequest.

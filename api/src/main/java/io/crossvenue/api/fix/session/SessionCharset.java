@@ -29,6 +29,13 @@ final class SessionCharset {
     }
 
     String text(FixFields fields, int tag) {
+        if (tag == Tag.ACCOUNT && declares("ISO-8859-1")) {
+            // Some names are valid in both charsets, and the other reading would be another customer.
+            String name = fields.text(tag, StandardCharsets.ISO_8859_1);
+            if (name.chars().noneMatch(Character::isISOControl)) {
+                return name;
+            }
+        }
         String text = fields.text(tag);
         // Text that ISO-8859-1 cannot hold went out as UTF-8, and comes back so.
         if (text.indexOf(NOT_UTF_8) < 0 && !(declares("ISO-8859-1") && FixWriter.isLatin1(text))) {
