@@ -4,6 +4,7 @@ import { LIMIT_RULE } from "../trade/figures.js";
 import { contractState } from "../trade/words.js";
 import { ask, Retype } from "../ui/dialog.js";
 import { byId, element, fill, say, tag } from "../ui/dom.js";
+import { accountText } from "../ui/format.js";
 import { describeKills, killsOfOrder } from "../ui/kills.js";
 import { markFresh, markStale } from "../ui/stale.js";
 import { limitsOf, requireNoCloseInDoubt, sendCloses } from "./close-orders.js";
@@ -129,7 +130,7 @@ export function askToCloseForTrader(onSent) {
     action: async (fields) => {
       const [holder, contract] = [holderIn(fields), String(fields.get("contract"))];
       const [position] = (await getPatiently("/v1/admin/positions", { ...holder, contract })).positions;
-      if (!Object.values(position?.byVenue ?? {}).some(Boolean)) throw new Error(`${holder.account ?? holder.trader} holds none of ${contract} on any venue.`);
+      if (!Object.values(position?.byVenue ?? {}).some(Boolean)) throw new Error(`${accountText(holder.account ?? "") || holder.trader} holds none of ${contract} on any venue.`);
       askToClose(position, onSent, holder);
     },
   });

@@ -1,6 +1,6 @@
 import { field } from "../ui/dialog.js";
 import { tag } from "../ui/dom.js";
-import { count, money, NONE } from "../ui/format.js";
+import { accountText, count, money, NONE } from "../ui/format.js";
 import { venueLabel } from "../ui/venues.js";
 
 /**
@@ -36,7 +36,8 @@ export const signed = (size) => (size > 0 ? "+" : size < 0 ? "−" : "") + count
  */
 
 /** @param {Holder} holder */
-export const whose = ({ trader, account }) => (account ? `${trader ? `${trader}'s ` : ""}account ${account}'s` : trader ? `${trader}'s` : "your");
+export const whose = ({ trader, account }) =>
+  account ? `${trader ? `${trader}'s ` : ""}account ${accountText(account)}'s` : trader ? `${trader}'s` : "your";
 
 /** For an operator to name a position. */
 export const positionFields = () => [

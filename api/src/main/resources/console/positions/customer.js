@@ -1,7 +1,7 @@
 import { getPatiently } from "../net/api.js";
 import { ask, field } from "../ui/dialog.js";
 import { tag } from "../ui/dom.js";
-import { price } from "../ui/format.js";
+import { accountText, price } from "../ui/format.js";
 import { table } from "../ui/table.js";
 import { holderIn, PROFIT, signed, venueParts } from "./columns.js";
 
@@ -24,7 +24,7 @@ export function askForCustomer() {
       const holder = holderIn(fields);
       const { positions, nextCursor } = await getPatiently("/v1/admin/positions", { ...holder, limit: "100" });
       ask({
-        title: `Positions of account ${holder.account}`,
+        title: `Positions of account ${accountText(holder.account ?? "")}`,
         content: [
           tag("div.customer-positions", table(COLUMNS, positions, "This account has no positions.")),
           tag("p.faint", nextCursor && "These are the largest 100. ", "Its orders are under Reports, in Find orders."),

@@ -1,7 +1,7 @@
 import { get } from "../net/api.js";
 import { Poll } from "../net/poll.js";
 import { button, byId, inputById, say, tag } from "../ui/dom.js";
-import { micros, money, price } from "../ui/format.js";
+import { accountText, micros, money, price } from "../ui/format.js";
 import { redraw } from "../ui/redraw.js";
 import { table } from "../ui/table.js";
 import { askToClose } from "./close.js";
@@ -19,7 +19,7 @@ export function startOwnPositions() {
   const filter = inputById("own-account");
 
   /** @param {Position} row */
-  const keyOf = ({ contract, account }) => (account ? `${contract} for ${account}` : contract);
+  const keyOf = ({ contract, account }) => (account ? `${contract} for ${accountText(account)}` : contract);
 
   /** @param {string} key */
   function close(key) {
@@ -28,7 +28,7 @@ export function startOwnPositions() {
   }
 
   /** @type {import("../ui/table.js").Column<Position>} */
-  const accountColumn = { title: "Account", style: "name", cell: (row) => row.account ?? "" };
+  const accountColumn = { title: "Account", style: "name", cell: (row) => accountText(row.account ?? "") };
 
   /** A row's button outlives a redraw, so it looks its position up here. @type {Map<string, Position>} */
   let shown = new Map();

@@ -4,7 +4,7 @@ import { get } from "../net/api.js";
 import { openOrder } from "../trade/order-dialog.js";
 import { statusLabel } from "../trade/words.js";
 import { button, byId, fill, formById, tag } from "../ui/dom.js";
-import { capitalised, count, price, time } from "../ui/format.js";
+import { accountText, capitalised, count, price, time } from "../ui/format.js";
 import { table } from "../ui/table.js";
 
 /** @type {import("../ui/table.js").Column<import("../net/types.js").Order>[]} */
@@ -13,7 +13,7 @@ const COLUMNS = [
   { title: "Order", style: "order-links", cell: ({ orderId }) => button(orderId, () => openOrder(orderId)) },
   { title: "Trader", style: "name", cell: (order) => order.trader },
   { title: "Own id", style: "name", cell: (order) => order.clientOrderId },
-  { title: "Account", style: "name", cell: (order) => order.account },
+  { title: "Account", style: "name", cell: (order) => accountText(order.account ?? "") },
   { title: "Contract", style: "name", cell: (order) => order.contract },
   { title: "Side", cell: (order) => `${capitalised(order.side)} ${order.outcome.toUpperCase()}` },
   { title: "Size", style: "number", cell: (order) => count(order.size) },

@@ -1,6 +1,6 @@
 import { download } from "../net/download.js";
 import { byId, element, fill, formById, inputById, oncePerFrame, say } from "../ui/dom.js";
-import { count, counted, isToday, money, NONE, price, time } from "../ui/format.js";
+import { accountText, count, counted, isToday, money, NONE, price, time } from "../ui/format.js";
 import { always, focusKeys } from "../ui/keyboard.js";
 import { LongList } from "../ui/long-list.js";
 import { splitBar } from "../ui/venues.js";
@@ -27,7 +27,11 @@ const COLUMNS = [
   { title: "Avg net", style: "number", cell: ({ traded }) => price(traded.averageNetPrice) },
   { title: "Fees", style: "number", cell: ({ traded }) => (traded.size ? money(traded.fees) : NONE) },
   { title: "Reference", style: "faint", cell: (row) => whole(row.clientOrderId) },
+  { title: "Account", style: "account", cell: (row) => whole(accountText(row.account ?? "")) },
 ];
+
+/** @param {Row} row */
+const hasAccount = (row) => Boolean(row.account);
 
 /** @type {Record<string, (row: Row) => boolean>} */
 const VIEWS = { all: () => true, open: isOpen, traded: (row) => row.traded.size > 0 };
@@ -68,6 +72,7 @@ export function startBlotter(orders, onSelect) {
     const held = orders.rows.length;
     list.show(shown.reverse());
     viewport.classList.toggle("dated", held > 0 && !isToday(orders.rows[0].at));
+    viewport.classList.toggle("accounts", shown.some(hasAccount));
     fitFigures(viewport, shown);
     viewport.ariaRowCount = String(shown.length + 1);
     const of = shown.length === held ? "" : `${count(shown.length)} of `;

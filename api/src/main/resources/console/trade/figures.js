@@ -44,15 +44,21 @@ export function timeMistake(timeInForce, life, workFor) {
   return timeInForce !== "ioc" || !workFor.trim() || parseDuration(workFor) <= WORK_FOR_MS_MAX ? "" : WORK_RULE;
 }
 
+/** The terms that only some times in force allow, each with the id of its label in the ticket. */
+export const RESTING_TERMS = [
+  { field: "stopPrice", label: "ticket-stop", allowed: ["gtd", "gtc"], rule: "A stop needs GTD or GTC. Choose one, or clear Stop price." },
+  { field: "displaySize", label: "ticket-display", allowed: ["gtd", "gtc"], rule: "A display size needs GTD or GTC. Choose one, or clear it." },
+  { field: "sliceEvery", label: "ticket-slice", allowed: ["gtd"], rule: "Slices need GTD. Choose it, or clear Slice every." },
+  { field: "postOnly", label: "ticket-post", allowed: ["gtd", "gtc"], rule: "Post only needs GTD or GTC. Choose one, or untick it." },
+];
+
 /**
- * The terms of a stop, an iceberg or slices, as typed. Those that this time in force does not allow are hidden, and left out.
+ * The terms of a stop, an iceberg or slices, as typed.
  * @param {(field: string) => string} typed
  * @returns {{options: import("../net/types.js").Options, lack: {field: string, rule: string} | null}}
  */
 export function workingTerms(typed) {
-  const timeInForce = typed("timeInForce");
-  const [stop, display] = ["stopPrice", "displaySize"].map((field) => (timeInForce === "ioc" ? "" : typed(field).trim()));
-  const slice = timeInForce === "gtd" ? typed("sliceEvery").trim() : "";
+  const [stop, display, slice] = ["stopPrice", "displaySize", "sliceEvery"].map((field) => typed(field).trim());
   const stopPrice = LIMIT.test(stop) && micros(stop) ? stop.replace(/^\./, "0.") : "";
   const [displaySize, sliceMs] = [parseSize(display), parseDuration(slice) >= SLICE_MS_MIN ? parseDuration(slice) : 0];
   const lack =

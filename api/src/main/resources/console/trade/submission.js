@@ -31,8 +31,8 @@ export function startSubmission(ticket, orders, listener) {
     ticket.setWaiting(waiting);
   }
 
-  /** @param {OrderRequest} request */
-  async function send(request) {
+  /** @param {OrderRequest} request @param {Record<string, string>} typed its terms that have left the ticket, for a refusal to put back */
+  async function send(request, typed) {
     const onRepeat = (cause = "") => report(request, "warn", `Not confirmed yet. Repeating the same order, which cannot trade twice. ${cause}`);
     setUnconfirmed(true);
     report(request, "good", "Sending…");
@@ -52,7 +52,7 @@ export function startSubmission(ticket, orders, listener) {
       // Any price does not, since the next size that is typed may be another order's.
       const limit = isAnyPrice(request.limit) ? "" : request.limit;
       if (ticket.edits === editsWhenSent)
-        ticket.set({ size: request.amount ? `$${request.amount}` : String(request.size), limit, clientOrderId: request.clientOrderId });
+        ticket.set({ ...typed, size: request.amount ? `$${request.amount}` : String(request.size), limit, clientOrderId: request.clientOrderId });
       report(request, "bad", `${error.neverEntered ? "" : "Refused: "}${error.message}.`);
     }
   }
@@ -103,13 +103,15 @@ export function startSubmission(ticket, orders, listener) {
     if (!terms || unconfirmed) return;
     const enterBy = new Date(routers.now() + ENTER_WITHIN_MS).toISOString();
     const request = { ...terms, enterBy, clientOrderId: ticket.value("clientOrderId") || newId() };
-    // A second click must have nothing to send, and the next order must not trade at this one's limit.
-    ticket.set({ size: "", limit: "", clientOrderId: newId() });
+    // A second click must have nothing to send, and the next order must not trade at this one's limit, or wait for its stop.
+    const cleared = { stopPrice: "", displaySize: "", sliceEvery: "" };
+    const typed = Object.fromEntries(Object.keys(cleared).map((name) => [name, ticket.value(name)]));
+    ticket.set({ ...cleared, size: "", limit: "", clientOrderId: newId() });
     ticket.focusSize();
     byId("ticket-options").removeAttribute("open"); // To make room for the answer.
     editsWhenSent = ticket.edits;
     say(byId("ticket-problem"), "");
-    send(request);
+    send(request, typed);
   }
 
   for (const control of ticket.form.querySelectorAll("input, #send")) {

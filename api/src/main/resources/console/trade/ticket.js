@@ -3,7 +3,7 @@ import { routers } from "../net/routers.js";
 import { byId, element, fill, formById, say, tag } from "../ui/dom.js";
 import { capitalised, exactDuration } from "../ui/format.js";
 import { venueLabel, venueNames } from "../ui/venues.js";
-import { LIMIT_RULE, parseAmount, parseDuration, parseLimit, parseSize, SIZE_RULE, speedMistake, timeMistake, workingTerms } from "./figures.js";
+import { LIMIT_RULE, parseAmount, parseDuration, parseLimit, parseSize, RESTING_TERMS, SIZE_RULE, speedMistake, timeMistake, workingTerms } from "./figures.js";
 import { optionsText, termsText } from "./words.js";
 
 /** @type {import("../net/types.js").Contract} */
@@ -135,7 +135,7 @@ export class Ticket extends EventTarget {
     if (!this.limit() && this.hasFraction()) return { field: "size", rule: "The size has decimals, and there is no limit. Type both." };
     if (!this.limit()) return { field: "limit", rule: LIMIT_RULE };
     if (this.#speedMistake()) return { field: "payForSpeed", rule: this.#speedMistake() };
-    if (this.#working().lack) return this.#working().lack;
+    if (this.#termsLack()) return this.#termsLack();
     const rule = this.#timeMistake();
     return rule ? { field: this.value("timeInForce") === "gtd" ? "life" : "workFor", rule } : null;
   }
@@ -143,7 +143,7 @@ export class Ticket extends EventTarget {
   /** What is wrong with what has been typed, leaving alone a limit that is only unfinished. */
   mistake() {
     if (this.value("size") && !parseSize(this.value("size")) && !this.#amount()) return SIZE_RULE;
-    const options = this.#timeMistake() || this.#speedMistake() || (this.#working().lack?.rule ?? "");
+    const options = this.#timeMistake() || this.#speedMistake() || (this.#termsLack()?.rule ?? "");
     return /^0?\.?0{0,3}$/.test(this.value("limit")) || this.limit() ? options : LIMIT_RULE;
   }
 
@@ -156,6 +156,17 @@ export class Ticket extends EventTarget {
     return workingTerms((name) => this.value(name));
   }
 
+  /** A term that the time in force does not allow is never left out, since the order would then trade at once. */
+  #termsLack() {
+    return RESTING_TERMS.find(({ field, allowed }) => this.#isSet(field) && !allowed.includes(this.value("timeInForce"))) ?? this.#working().lack;
+  }
+
+  /** @param {string} name */
+  #isSet(name) {
+    const field = this.#field(name);
+    return field.type === "checkbox" ? field.checked : field.value.trim() !== "";
+  }
+
   #speedMistake() {
     return speedMistake(this.value("payForSpeed"));
   }
@@ -164,17 +175,17 @@ export class Ticket extends EventTarget {
     return timeMistake(this.value("timeInForce"), this.value("life"), this.value("workFor"));
   }
 
-  /** Only those that the time in force allows, which are the ones on show. @returns {import("../net/types.js").Options} */
+  /** @returns {import("../net/types.js").Options} */
   #options() {
     const immediate = this.value("timeInForce") === "ioc";
     const venues = new FormData(this.form).getAll("venues").map(String);
-    const account = this.value("account").trim();
+    const account = this.value("account");
     const payForSpeed = this.value("payForSpeed").trim().replace(/^\./, "0.");
     const workForMs = parseDuration(this.value("workFor"));
     return {
       ...(immediate && workForMs >= 0 && { workForMs }),
       ...(payForSpeed && { payForSpeed }),
-      ...(!immediate && this.#field("postOnly").checked && { postOnly: true }),
+      ...(this.#field("postOnly").checked && { postOnly: true }),
       ...(this.#field("reduceOnly").checked && { reduceOnly: true }),
       ...this.#working().options,
       ...(venues.length > 0 && { venues }),
@@ -210,8 +221,8 @@ export class Ticket extends EventTarget {
     const timeInForce = this.value("timeInForce");
     byId("ticket-life").hidden = timeInForce !== "gtd";
     byId("ticket-work").hidden = timeInForce !== "ioc";
-    for (const id of ["ticket-post", "ticket-stop", "ticket-display"]) byId(id).hidden = timeInForce === "ioc";
-    byId("ticket-slice").hidden = timeInForce !== "gtd";
+    for (const { field, label, allowed } of RESTING_TERMS)
+      byId(label).hidden = !allowed.includes(timeInForce) && !this.#isSet(field) && document.activeElement !== this.#field(field);
     say(byId("ticket-options-set"), optionsText(this.#options()));
     this.#drawButton();
     this.dispatchEvent(new Event("change"));
@@ -222,7 +233,9 @@ export class Ticket extends EventTarget {
     const intent = `${capitalised(this.value("side"))} ${this.value("outcome").toUpperCase()}`;
     const send = byId("send");
     const life = terms?.expireAt ? ` for ${exactDuration(parseDuration(this.value("life")))}` : "";
-    say(send, terms ? termsText(terms) + life : this.contract.name ? `${intent} of ${this.contract.name}` : intent);
+    const { stopPrice, sliceMs, displaySize } = this.#options();
+    const release = optionsText({ stopPrice, sliceMs, displaySize });
+    say(send, terms ? termsText(terms) + life + (release && `; ${release}`) : this.contract.name ? `${intent} of ${this.contract.name}` : intent);
     send.className = this.value("side");
     send.toggleAttribute("disabled", !terms || this.#waiting);
   }

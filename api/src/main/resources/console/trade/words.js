@@ -1,7 +1,7 @@
 // How orders are put into words, wherever they appear.
 
 import { tag } from "../ui/dom.js";
-import { capitalised, count, epochMillis, exactDuration, micros, money } from "../ui/format.js";
+import { accountText, capitalised, count, epochMillis, exactDuration, micros, money } from "../ui/format.js";
 import { state } from "../ui/table.js";
 
 /** @typedef {import("../net/types.js").Summary} Summary */
@@ -153,7 +153,7 @@ export function optionsText({ workForMs, payForSpeed, postOnly, reduceOnly, stop
     postOnly && "post only",
     reduceOnly && "reduce only",
     venues && `only ${venues.join(", ")}`,
-    account && `account ${account}`,
+    account && `account ${accountText(account)}`,
   ]
     .filter(Boolean)
     .join("; ");

@@ -66,3 +66,14 @@ export function epochMillis(instant) {
 
 /** @param {string} word */
 export const capitalised = (word) => word.charAt(0).toUpperCase() + word.slice(1);
+
+/**
+ * An account's name, in which every character counts. One with spaces that a page would hide, or with marks that it would not
+ * show, is put in quotes with those made visible.
+ * @param {string} name
+ */
+export function accountText(name) {
+  if (!/^[ “]| $| {2}|[^\S ]|[\p{Cf}␣]/u.test(name)) return name;
+  const shown = name.replace(/[^\S ]|[\p{Cf}␣\\]/gu, (mark) => `\\u{${mark.codePointAt(0)?.toString(16)}}`);
+  return `“${shown.replaceAll(" ", "␣")}”`;
+}

@@ -17,7 +17,11 @@ record Cancellation(ChangeRequest request, ApplicationRequest.Cancel message, Su
                 || (known != null && !request.meantAnother(known.order()) && !request.namedSince(known.order()));
         boolean accountFits = known != null
                 ? !message.namesAnotherCustomerThan(known.order())
-                : message.account() == null || !request.sessionContext().front().desk().isBroker(request.sessionContext().trader().name());
+                : message.account() == null
+                        || !request.sessionContext()
+                                .front()
+                                .desk()
+                                .isBroker(request.sessionContext().trader().name());
         if (message.origin().replayed() || !found || !accountFits) {
             lookUp();
         } else {
@@ -34,7 +38,9 @@ record Cancellation(ChangeRequest request, ApplicationRequest.Cancel message, Su
                                 "stale: this cancel was refused before, or is older than the order; send a new one";
                         refuse(reporter().answered(order), new Refusal(Refusal.Kind.NOT_ALLOWED, why));
                     } else if (message.namesAnotherCustomerThan(order)) {
-                        refuse(reporter().answered(order), new Refusal(Refusal.Kind.INVALID, "Account(1) is not that of the order"));
+                        refuse(
+                                reporter().answered(order),
+                                new Refusal(Refusal.Kind.INVALID, "Account(1) is not that of the order"));
                     } else {
                         send(new OrderRef.ById(order.id()));
                     }

@@ -1,6 +1,5 @@
 package io.crossvenue.client.trade;
 
-import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -8,6 +7,7 @@ import io.crossvenue.client.ApiClient;
 import io.crossvenue.client.ApiCommand;
 import io.crossvenue.client.TimeRange;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -25,7 +25,8 @@ public abstract class OrderList extends ApiCommand {
     String clientOrderId = "";
 
     @Option(names = "--account", description = "Only this account's.")
-    @Nullable String account;
+    @Nullable
+    String account;
 
     @Option(names = "--status", description = "Only those with one of these statuses, such as filled,expired.")
     String status = "";

@@ -56,7 +56,9 @@ final class RandomHistory {
             case 10 -> new DeskChange.WithdrawResults(any(desk.contracts()).name());
             case 11, 12, 13 -> new DeskChange.Retire(some(paid(desk), name -> new Retired(name, 0)));
             case 14, 15 -> new DeskChange.FreeNames(some(desk.ends().retired(), Retired::contract));
-            case 22 -> new DeskChange.CorrectResult(payout(new Contract(any(desk.ends().retired()).contract(), "", List.of())));
+            case 22 ->
+                new DeskChange.CorrectResult(
+                        payout(new Contract(any(desk.ends().retired()).contract(), "", List.of())));
             default -> drawSetting(desk, atMicros);
         };
     }

@@ -19,6 +19,9 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.openqa.selenium.Keys;
 
 /** Keys typed faster than the answers come. The judge is what the cluster saved for the test's own trader. */
 @InBrowser
@@ -28,7 +31,7 @@ class WhatIsSeenIsSentTest extends ConsoleFixture {
     private static final String SUBMITS = "POST /v1/orders$";
 
     @RegisterExtension
-    static final TestCluster CLUSTER = new TestCluster("traders=32");
+    static final TestCluster CLUSTER = new TestCluster("traders=40");
 
     private final int trader = TRADERS.getAndIncrement();
     private final String key = CLUSTER.key(trader);
@@ -363,6 +366,74 @@ class WhatIsSeenIsSentTest extends ConsoleFixture {
 
         assertThat(saved("workForMs", "postOnly", "venues", "account"))
                 .containsExactly("- true [\"alder\"] fund-a", "0 - [\"alder\"] -");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "sliceEvery, 10 s, gtc, Slices need GTD",
+        "stopPrice, 0.90, ioc, A stop needs GTD or GTC",
+        "displaySize, 5, ioc, A display size needs GTD or GTC",
+        "postOnly, , ioc, Post only needs GTD or GTC"
+    })
+    void aTermThatTheTimeInForceDoesNotAllowStopsTheOrderUntilItIsCleared(
+            String field, String typed, String timeInForce, String rule) {
+        String input = "#ticket [name=" + field + "]";
+        openContract(0, key, "C16");
+        browser.click("#ticket [value=gtd]");
+        browser.click("#ticket-options summary");
+        if (typed == null) {
+            browser.click(input);
+        } else {
+            browser.type(input, typed);
+        }
+        browser.click("#ticket [value=" + timeInForce + "]");
+        browser.type("#ticket [name=size]", "30", TAB, "0.05", ENTER);
+        browser.sees("#ticket-problem", "Not sent", rule);
+        assertThat(saved()).isEmpty();
+
+        browser.press(typed == null ? Keys.SPACE : Keys.BACK_SPACE);
+        browser.type("#ticket [name=size]", "31", ENTER);
+        browser.sees("#ticket-result", "Accepted");
+        assertThat(saved("size", "timeInForce")).containsExactly("31 " + timeInForce);
+    }
+
+    @Test
+    void aStopIsNamedOnTheButtonAndComesBackOnlyWithARefusal() {
+        openContract(0, key, "C16");
+        browser.press("s");
+        browser.click("#ticket [value=gtc]");
+        browser.click("#ticket-options summary");
+        browser.type("#ticket-stop input", "0.05");
+        browser.type("#ticket [name=size]", "10", TAB, "0.04");
+        browser.sees("#send", "Sell 10 YES of C16, limit 0.04, GTC; stop at 0.05");
+        Map<String, Object> kill = Map.of("scope", "trader", "name", "T" + trader, "on", true);
+        operate("PUT", "/v1/admin/kills", kill);
+        browser.press(ENTER);
+        browser.sees("#ticket-result", "Refused");
+        browser.sees("#send:enabled", "stop at 0.05");
+
+        operate("PUT", "/v1/admin/kills", Map.of("scope", "trader", "name", "T" + trader, "on", false));
+        browser.press(ENTER);
+        browser.sees("#ticket-result", "stop at 0.05", "Accepted");
+        browser.press("s20", TAB, "0.95", ENTER);
+        browser.sees("#ticket-result", "Sell 20", "Accepted");
+        assertThat(saved("size", "stopPrice")).containsExactly("20 -", "10 0.05");
+    }
+
+    @Test
+    void anAccountIsSentAsTypedAndItsSpacesShow() {
+        operate("PUT", "/v1/admin/traders/T" + trader, Map.of("role", "broker"));
+        openContract(0, key, "C16");
+        browser.click("#ticket [value=gtc]");
+        browser.click("#ticket-options summary");
+        browser.type("#ticket [name=account]", "ann ");
+        browser.type("#ticket [name=size]", "7", TAB, "0.05", ENTER);
+
+        browser.sees("#ticket-result", "account “ann␣”", "Accepted");
+        assertThat(saved("account")).containsExactly("ann ");
+        browser.sees(ORDER, "“ann␣”");
+        browser.open(url(0) + "/#positions");
+        browser.sees("#own-positions tbody", "“ann␣”");
     }
 
     @Test

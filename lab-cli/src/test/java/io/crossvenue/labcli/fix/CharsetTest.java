@@ -1,9 +1,9 @@
 package io.crossvenue.labcli.fix;
 
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.labcli.TestCluster;
+import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -50,7 +50,9 @@ class CharsetTest {
         try (QuickFixClient engine = engine(2, "LogonTag1=347=ISO-8859-1")) {
             engine.send(ORDER.replace("Zürich", name) + "C2");
             engine.expect("150=0|1=" + name);
-            assertThat(CLUSTER.call(0, "GET", "/v1/orders", CLUSTER.key(2), null).findValuesAsText("account")).containsExactly(name);
+            assertThat(CLUSTER.call(0, "GET", "/v1/orders", CLUSTER.key(2), null)
+                            .findValuesAsText("account"))
+                    .containsExactly(name);
 
             engine.send("35=F|11=wrong|41=Müller|1=bob|54=1|55=C2");
             engine.expect("35=9|11=wrong|58=Account(1) is not that of the order");

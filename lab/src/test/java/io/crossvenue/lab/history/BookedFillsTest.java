@@ -66,6 +66,7 @@ class BookedFillsTest {
     }
 
     @Test
+    @SuppressWarnings("FutureReturnValueIgnored") // A read that is refused shows no size.
     void noReadCountsItTwiceWhileTheShardThatHasItBackIsStillChecking() {
         trade();
         List<FolderBackup> withFill = backUp();

@@ -227,8 +227,8 @@ class GrownFoldersTest {
     }
 
     private List<Settlement> settlements() {
-        Settlements.Run run =
-                routers.ask(front -> front.settlements(FIRST_SHARDS, "bea", "", SettlementMark.START, Long.MAX_VALUE));
+        Settlements.Run run = routers.ask(front -> front.settlements(
+                FIRST_SHARDS, "bea", "", SettlementMark.START, Long.MAX_VALUE, Settlements.BY_CURSOR));
         assertThat(run.through()).isEqualTo(run.end());
         return run.rows();
     }

@@ -1,10 +1,10 @@
 package io.crossvenue.api.fix.request;
 
-import java.nio.charset.StandardCharsets;
-import io.crossvenue.fix.FixWriter;
 import io.crossvenue.api.fix.session.Inbound;
 import io.crossvenue.core.order.Order;
+import io.crossvenue.fix.FixWriter;
 import io.crossvenue.fix.Tag;
+import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
 /** What a trader's application message asks for. */
@@ -15,7 +15,11 @@ public sealed interface ApplicationRequest {
     static ApplicationRequest read(Inbound message) {
         return switch (message.type()) {
             case "D" -> new NewOrder(Origin.of(message, Tag.CL_ORD_ID), OrderFields.read(message));
-            case "F" -> new Cancel(Origin.of(message, Tag.CL_ORD_ID), OrderTarget.read(message, Tag.ORIG_CL_ORD_ID), message.optionalText(Tag.ACCOUNT));
+            case "F" ->
+                new Cancel(
+                        Origin.of(message, Tag.CL_ORD_ID),
+                        OrderTarget.read(message, Tag.ORIG_CL_ORD_ID),
+                        message.optionalText(Tag.ACCOUNT));
             case "G" ->
                 new Replace(
                         Origin.of(message, Tag.CL_ORD_ID),
@@ -73,14 +77,17 @@ public sealed interface ApplicationRequest {
     }
 
     /** OrderCancelRequest. */
-    record Cancel(Origin origin, OrderTarget target, @Nullable String account) implements Change {
+    record Cancel(
+            Origin origin, OrderTarget target, @Nullable String account) implements Change {
         /** An account that ISO-8859-1 cannot hold went out as UTF-8, and an engine may send those bytes back. */
         public boolean namesAnotherCustomerThan(Order order) {
             String own = order.terms().options().account();
             return account != null
                     && order.forCustomer()
                     && !account.equals(own)
-                    && (FixWriter.isLatin1(own) || !account.equals(new String(own.getBytes(StandardCharsets.UTF_8), StandardCharsets.ISO_8859_1)));
+                    && (FixWriter.isLatin1(own)
+                            || !account.equals(
+                                    new String(own.getBytes(StandardCharsets.UTF_8), StandardCharsets.ISO_8859_1)));
         }
     }
 
