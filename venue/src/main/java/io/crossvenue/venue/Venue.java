@@ -30,6 +30,7 @@ import io.crossvenue.venue.market.FairPrices;
 import io.crossvenue.venue.market.GivenBooks;
 import io.crossvenue.venue.market.Makers;
 import io.crossvenue.venue.market.MarketDriver;
+import io.crossvenue.venue.record.OthersPrices;
 import io.crossvenue.venue.record.RecordReplay;
 import io.crossvenue.venue.record.Recorder;
 import io.crossvenue.venue.record.StandingPrices;
@@ -59,6 +60,7 @@ public final class Venue {
     private final Recorder recorder;
     private final Feed feed;
     private final StandingPrices standingPrices;
+    private final OthersPrices othersPrices;
     private final Makers makers;
     private final Engine engine;
     private final OrderPort gateway;
@@ -86,6 +88,8 @@ public final class Venue {
         feed = new Feed(context, contract -> fair.listed(contract, config.venueIndex()));
         standingPrices = new StandingPrices(context, feed.books(), recorder);
         feed.books().alsoTell(standingPrices);
+        othersPrices = new OthersPrices(context, feed, recorder);
+        feed.books().alsoTell(othersPrices);
         makers = new Makers(context, feed.books(), fair, this::matcher);
 
         engine = new Engine(context, feed.books(), makers, recorder, finished, account, this::unasked);
@@ -275,6 +279,7 @@ public final class Venue {
     /** It records no change of state, which would excuse the desk from finding the best price for a while. */
     private void showPhantoms() {
         feed.phantoms().show(context.inForce().all(VenueEvent.Phantom.class));
+        othersPrices.phantomsChanged();
     }
 
     private void cancelByHand(VenueEvent.CancelByHand cancel) {

@@ -5,7 +5,6 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** How long each best price stood, by the venues' records. They record this for the busiest contracts only. */
@@ -62,22 +61,6 @@ final class BestPrices {
 
     boolean recorded(Side side) {
         return bySide.containsKey(side);
-    }
-
-    /** The parts of this time in which other firms had the best price, and it passed the test. They may begin before it. */
-    Spans othersBest(Side side, long from, long until, LongPredicate test) {
-        Spans spans = new Spans();
-        for (Map.Entry<Long, Standing> each : bySide.getOrDefault(side, Collections.emptyNavigableMap())
-                .tailMap(from, false)
-                .entrySet()) {
-            Standing part = each.getValue();
-            if (part.from > until) {
-                break;
-            } else if (part.others > 0 && test.test(part.price)) {
-                spans.add(part.from, each.getKey());
-            }
-        }
-        return spans;
     }
 
     /** The price that was best all through this time, if one was. */

@@ -52,6 +52,8 @@ final class Line {
     boolean lostToFill;
     /** For a report: an operator has settled one of the order's children. */
     boolean byHand;
+    /** For a report: it says that the order's stop has triggered. */
+    boolean triggered;
     /** For a report, how many corrections the order has. */
     long corrections;
     /** For a report, how many of those take back what an operator gave. */
@@ -151,7 +153,7 @@ final class Line {
                 new String[] {venue, key, id, contract, status, reason, shard, via, venues, account, against}) {
             out.writeUTF(text);
         }
-        for (boolean flag : new boolean[] {buy, ioc, timed, burst, reduceOnly, lostToFill, byHand}) {
+        for (boolean flag : new boolean[] {buy, ioc, timed, burst, reduceOnly, lostToFill, byHand, triggered}) {
             out.writeBoolean(flag);
         }
         for (long number : new long[] {
@@ -201,6 +203,7 @@ final class Line {
         line.reduceOnly = in.readBoolean();
         line.lostToFill = in.readBoolean();
         line.byHand = in.readBoolean();
+        line.triggered = in.readBoolean();
         line.t = in.readLong();
         line.size = in.readLong();
         line.price = in.readLong();

@@ -94,11 +94,15 @@ final class Records {
         read(file, fields -> {
             long t = fields.whole("t", 0);
             switch (fields.text("event")) {
-                case "start" -> facts.started(t);
+                case "start" -> {
+                    facts.started(t);
+                    run.market.started(venue, t);
+                }
                 case "state" -> facts.state(fields);
                 case "close" -> facts.upset(t);
                 case "balance" -> facts.freeCash.put(t, fields.money("free"));
                 case "resolve" -> positions.resolved(venue, fields);
+                case "market" -> run.market.read(venue, fields);
                 case "best" -> run.bestPrices.read(venue, fields);
                 case "withheld" -> byOrder.add(ofChild(Kind.WITHHELD, venue, fields));
                 case "cancelRead" -> byOrder.add(ofChild(Kind.CANCEL_READ, venue, fields));
@@ -205,6 +209,7 @@ final class Records {
         report.tradedValue = fields.moneyOr("tradedValue", Line.UNKNOWN);
         report.tradedFee = fields.moneyOr("tradedFees", Line.UNKNOWN);
         report.byHand = fields.flag("byHand", false);
+        report.triggered = fields.flag("triggered", false);
         report.began = fields.wholeOr("asked", Line.NEVER);
         if (report.began > report.t) {
             throw new IllegalArgumentException("asked is later than t");

@@ -1,6 +1,5 @@
 package io.crossvenue.lab.audit;
 
-import io.crossvenue.lab.audit.BestPrices.Side;
 import io.crossvenue.lab.audit.Parent.Child;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -13,10 +12,6 @@ import java.util.stream.Stream;
 
 /** Checks icebergs, sliced orders and stops against what the venues saw of them. */
 final class ReleaseCheck {
-    /** How much longer than its feed's lag a price must have stood for a router to have seen it. */
-    private static final long SEEN_WITHIN_MICROS = 100_000;
-    /** A real router can stall with no record of it, and then act on the books as they were. */
-    private static final long STALL_MICROS = 2_000_000;
     /** A leader's clock follows the others' by readings, which take a trip. */
     private static final long CLOCK_READING_MICROS = 5_000;
 
@@ -26,16 +21,21 @@ final class ReleaseCheck {
 
     private final RunFacts run;
     private final Violations violations;
+    private final StopCheck stops;
     private final long slackMicros;
 
     ReleaseCheck(RunFacts run, Audit.Options options, Violations violations) {
         this.run = run;
         this.violations = violations;
+        stops = new StopCheck(run, options, violations);
         slackMicros = options.clockSlackMicros();
     }
 
     void check(Parent parent) {
         Line submit = parent.submit;
+        if (submit != null && submit.stopPrice != 0) {
+            stops.check(parent, submit);
+        }
         if (submit == null || parent.children.isEmpty()) {
             return;
         }
@@ -45,9 +45,6 @@ final class ReleaseCheck {
         }
         if (submit.sliceMicros != 0 && !parent.settledByHand()) {
             keepsToItsSlices(parent, submit);
-        }
-        if (submit.stopPrice != 0) {
-            waitsForItsStop(parent, submit);
         }
     }
 
@@ -148,37 +145,5 @@ final class ReleaseCheck {
 
     private static long slices(Line submit, long start) {
         return Math.max(0, submit.expireAt - start - 1) / submit.sliceMicros + 1;
-    }
-
-    /** The stop may have triggered at any moment before its first child, so each of those must be ruled out by some venue. */
-    private void waitsForItsStop(Parent parent, Line submit) {
-        long from = submit.t - slackMicros;
-        long until = parent.children.get(0).order.t;
-        Spans possible = Spans.of(from, until);
-        for (String venue : run.venueNames()) {
-            VenueFacts facts = run.venue(venue);
-            long lag = facts.feedLagMicros()
-                    + SEEN_WITHIN_MICROS
-                    + (run.outages.complete() ? run.outages.jitterMicros() : STALL_MICROS);
-            Spans held = run.outages.feedHeld(submit, venue, from - lag, until);
-            Spans shortOfIt = run.bestPrices
-                    .othersBest(
-                            new Side(venue, submit.contract, !submit.buy),
-                            Math.min(from, held.start()) - lag,
-                            until,
-                            price -> submit.buy ? price < submit.stopPrice : price > submit.stopPrice)
-                    .without(facts.unsteady)
-                    .without(run.outages.heldUp(venue));
-            // While a feed is held, its router goes by any price that it had seen, and it then reads all that it
-            // missed.
-            Spans stale = held.fromFirstGapIn(shortOfIt.begunLater(lag));
-            possible = possible.without(shortOfIt.without(stale).begunLater(lag));
-        }
-        if (from < until && possible.length() == 0) {
-            violations.add(
-                    "stop-early",
-                    "%s sent a child at t=%d, before the market had reached its stop of %s"
-                            .formatted(parent.id, until, Line.dollars(submit.stopPrice)));
-        }
     }
 }

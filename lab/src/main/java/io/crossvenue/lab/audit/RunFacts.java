@@ -16,6 +16,7 @@ final class RunFacts {
 
     final Outages outages = new Outages();
     final BestPrices bestPrices = new BestPrices();
+    final TrueMarket market = new TrueMarket();
     long retries;
     boolean hasCloses;
     long readsFailed;

@@ -29,10 +29,10 @@
  *   <li><b>{@code display-exceeded}:</b> More than an order's {@code displaySize} rested at one time.
  *   <li><b>{@code slice-early}:</b> A child or a fill took an order past the slices that could have been due. An order is not
  *       judged once the simulator has left a shard with a wrong clock and no majority of right ones.
- *   <li><b>{@code stop-early}:</b> A stop sent a child, although since its submit some venue had always shown another
- *       firm's price that was short of it. A price counts as it does for the best price, below. On real processes it
- *       must have stood for 2 s more. While a lost packet or a stalled thread holds up a shard's feed, that shard may go by
- *       the price that it last saw.
+ *   <li><b>{@code stop-early}:</b> A stop triggered, although since its submit some venue had always shown another
+ *       firm's price that was short of it, or none had shown one that reached it. Only the eight busiest contracts are
+ *       judged. A venue counts once its feed has had 100 ms to spare, and 2 s more on real processes. While a lost packet
+ *       or a stalled thread holds up a shard's feed, that shard may go by the price that it last saw.
  *   <li><b>{@code price-passed-over}:</b> An {@code ioc} order paid more, or filled less, while a better price stood on
  *       a venue that it never tried.
  *   <li><b>{@code correction-missed}, {@code correction-invented}:</b> A trader had not heard of a correction after 10

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  *       {@code reason}.
  *   <li>{@code report}: {@code orderId, status, filled}, and {@code asked} if it answers a request that began then.
  *       Where they apply: {@code corrections} (how many), {@code unconfirmed} (how many of those take back an
- *       operator's fill), {@code sizeChange}, {@code byHand}. A final one has its fills' {@code value} before fees,
+ *       operator's fill), {@code sizeChange}, {@code byHand}, {@code triggered}. A final one has its fills' {@code value} before fees,
  *       and their {@code fees}; one with corrections has {@code tradedValue} and {@code tradedFees}, as far as it gave them.
  *   <li>{@code read}: {@code what} ({@code list} or {@code book}), {@code asked}, {@code served}: a reader's request
  *       has ended.
@@ -156,6 +156,9 @@ public final class ClientRecord {
         if (corrected.byHand()) {
             flag("byHand", true);
             sawSettlement = true;
+        }
+        if (order.triggered()) {
+            flag("triggered", true);
         }
         if (askedMicros != STREAMED) {
             value("asked", askedMicros);

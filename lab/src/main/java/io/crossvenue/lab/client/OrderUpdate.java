@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param clientOrderId the id under which it was submitted
  * @param paid for its fills
  * @param traded the same, after its corrections
+ * @param triggered whether it says that the order's stop has triggered
  */
 public record OrderUpdate(
         String clientOrderId,
@@ -20,7 +21,8 @@ public record OrderUpdate(
         long filled,
         Corrected corrected,
         Money paid,
-        Money traded) {
+        Money traded,
+        boolean triggered) {
     /**
      * The totals of some fills, in millionths of a dollar. What the report does not give is null.
      *

@@ -121,7 +121,14 @@ final class FixBlotter {
         boolean byHand = report.has(Tag.TEXT) && report.text(Tag.TEXT).endsWith(Child.BY_HAND);
         OrderUpdate.Money traded = beside.corrections() == 0 ? paid : byAverage(report);
         return new OrderUpdate(
-                clientOrderId, orderId, status, filled, byHand ? beside.settledByHand() : beside, paid, traded);
+                clientOrderId,
+                orderId,
+                status,
+                filled,
+                byHand ? beside.settledByHand() : beside,
+                paid,
+                traded,
+                report.text(Tag.EXEC_ID).endsWith(":triggered"));
     }
 
     private static final class Booked {

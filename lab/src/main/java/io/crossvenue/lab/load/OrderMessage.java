@@ -92,6 +92,7 @@ record OrderMessage(@Nullable OrderUpdate order, String cursor, boolean live, St
         Traded paid = NOTHING;
         Traded traded = NOTHING;
         boolean live = false;
+        boolean triggered = false;
         OrderUpdate.Corrected corrected = OrderUpdate.Corrected.NOTHING;
         try (JsonParser json = JSON.createParser(text)) {
             json.nextToken();
@@ -106,6 +107,7 @@ record OrderMessage(@Nullable OrderUpdate order, String cursor, boolean live, St
                     case "traded" -> traded = totals(json);
                     case "children", "corrections" -> corrected = withItems(corrected, json);
                     case "cursor" -> cursor = json.getText();
+                    case "triggeredAt" -> triggered = !json.hasToken(JsonToken.VALUE_NULL);
                     case "live" -> live = true;
                     case "detail" -> detail = json.getText();
                     default -> json.skipChildren();
@@ -123,7 +125,8 @@ record OrderMessage(@Nullable OrderUpdate order, String cursor, boolean live, St
                         paid.size(),
                         corrected,
                         OrderUpdate.Money.of(side, paid),
-                        OrderUpdate.Money.of(side, traded));
+                        OrderUpdate.Money.of(side, traded),
+                        triggered);
         return new OrderMessage(order, cursor, live, detail);
     }
 

@@ -29,6 +29,7 @@ import java.util.stream.Stream;
 final class FaultInjector {
     private static final long MILLIS = 1_000_000;
     private static final int FAULTS_MAX = 10;
+    private static final long TAKEOVER_EVERY_NS = 700 * MILLIS;
 
     private final World world;
     private final SimCluster cluster;
@@ -36,6 +37,7 @@ final class FaultInjector {
     private final RandomGenerator random;
     private final RandomGenerator hangs;
     private final MarketTrouble market;
+    private final boolean takeovers;
     private final long startNs;
     private final long endNs;
 
@@ -47,6 +49,7 @@ final class FaultInjector {
         random = world.newRandom();
         hangs = Streams.of(scenario.seed(), "hung disk");
         this.market = market;
+        takeovers = Hardships.Kind.STOPS_THROUGH_TAKEOVERS.isDrawnBy(scenario.seed());
         startNs = world.nowNs();
         endNs = startNs + scenario.endMicros() * 1_000;
     }
@@ -69,6 +72,9 @@ final class FaultInjector {
         }
         if (hangs.nextInt(5) == 0) {
             world.schedule(hangs.nextLong(spanNs / 10, spanNs), prepare(Trouble.HUNG_DISK));
+        }
+        for (long ns = spanNs / 4; takeovers && ns < spanNs; ns += TAKEOVER_EVERY_NS) {
+            world.schedule(ns, prepare(Trouble.HANDOVER));
         }
     }
 

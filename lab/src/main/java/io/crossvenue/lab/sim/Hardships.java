@@ -30,6 +30,7 @@ final class Hardships {
         ICEBERGS(0.03),
         SLICES(0.03),
         STOPS(0.03),
+        STOPS_THROUGH_TAKEOVERS(0.03),
         WORKED_ORDERS_AMONG_BUSTS(0.05),
         LOSS_LIMIT(0.1),
         BROKERS(0.2),
@@ -115,6 +116,7 @@ final class Hardships {
             case ICEBERGS -> work("icebergShare");
             case SLICES -> work("slicedShare");
             case STOPS -> work("stopShare");
+            case STOPS_THROUGH_TAKEOVERS -> restBesideStops();
             case WORKED_ORDERS_AMONG_BUSTS -> {
                 work("icebergShare", "slicedShare", "stopShare");
                 sets.add("faults.bust=" + pick(0.02, 0.2));
@@ -139,6 +141,26 @@ final class Hardships {
         for (String share : shares) {
             sets.add("orders." + share + "=" + pick(0.4, 0.8));
         }
+    }
+
+    /**
+     * The desk's children are as small as other firms' levels, in books that are often empty, so that either can pass for
+     * the other on a slow feed. {@link FaultInjector} hands the shards over again and again.
+     */
+    private void restBesideStops() {
+        sets.add("orders.stopShare=0.5");
+        sets.add("orders.iocShare=0.1");
+        sets.add("orders.perSec=" + 3 * usualPerSec());
+        sets.add("orders.size={median: 1, p99: 2}");
+        sets.add("orders.gtdLifeMs=[200, 4000]");
+        sets.add("market.topSize=1");
+        sets.add("market.levels=" + pick(1, 2));
+        sets.add("market.refillMs=" + pick(1_000, 60_000, 60_000));
+        sets.add("market.movesPerSec=0");
+        sets.add("market.rivalTakesPerSec=100");
+        sets.add("market.updatesPerSec=20");
+        int lagMs = pick(50, 250);
+        base.venueNames().forEach(venue -> set(venue, "feedLagMs", lagMs));
     }
 
     /** A few large orders take each small refill. */

@@ -176,7 +176,8 @@ final class TraderHabits implements FrontDialer.Habits {
                 order.filled(),
                 corrected(order),
                 inYes(order, new Traded(order.filled(), order.feesMicros(), order.averageNetMicros())),
-                inYes(order, order.traded()));
+                inYes(order, order.traded()),
+                order.terms().options().extra().stopPrice() != 0 && !order.awaitsTrigger());
     }
 
     private static OrderUpdate.Money inYes(Order order, Traded totals) {

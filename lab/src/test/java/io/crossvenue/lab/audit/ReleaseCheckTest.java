@@ -74,6 +74,28 @@ class ReleaseCheckTest {
         assertThat(kinds(run)).isEqualTo(broken ? List.of("stop-early") : List.of());
     }
 
+    @ParameterizedTest
+    @CsvSource({"0.52, false", "0.51, true"})
+    void aPriceThatNeverStandsStillHoldsAStopBackToo(String once, boolean broken) {
+        RunRecords run = order("'stopPrice':'0.52'").child(5_000, "alder", "W-1", 100);
+        for (long ms = 0; ms < 6_000; ms += 20) {
+            offer(run, "alder", ms, ms + 20, ms == 4_000 ? once : ms % 40 == 0 ? "0.50" : "0.51", 10);
+        }
+
+        assertThat(kinds(run)).isEqualTo(broken ? List.of("stop-early") : List.of());
+    }
+
+    /** No other firm offers after that time. The submit is at 1 s, and the stop sends no child. */
+    @ParameterizedTest
+    @CsvSource({"500, true", "1500, false"})
+    void aTriggerNeedsSomeOtherFirmsPrice(long untilMs, boolean broken) {
+        RunRecords run = order("'stopPrice':'0.52'")
+                .line("client.jsonl", 5_000, "report", "'orderId':'W','status':'working','filled':0,'triggered':true");
+        offer(run, "alder", 0, untilMs, "0.55", 10);
+
+        assertThat(kinds(run)).isEqualTo(broken ? List.of("stop-early") : List.of());
+    }
+
     /** The offer is past the stop until that time, and then short of it. The submit is at 1 s. */
     @ParameterizedTest
     @CsvSource({
@@ -111,12 +133,9 @@ class ReleaseCheckTest {
     }
 
     private static void offer(RunRecords run, String venue, long fromMs, long untilMs, String price, long others) {
-        run.line(
-                "venues/" + venue + ".jsonl",
-                untilMs,
-                "best",
-                "'contract':'C0','side':'sell','price':'%s','size':10,'fee':'0','worstFee':'0','from':%d,'others':%d"
-                        .formatted(price, fromMs * 1_000, others));
+        String line = "'contract':'C0','side':'sell','price':'%s'";
+        run.line("venues/" + venue + ".jsonl", fromMs, "market", line.formatted(others > 0 ? price : "0"))
+                .line("venues/" + venue + ".jsonl", untilMs, "market", line.formatted("0"));
     }
 
     private List<String> kinds(RunRecords run) {

@@ -278,7 +278,8 @@ class TradingFloorTest implements Dialer {
                 0,
                 OrderUpdate.Corrected.NOTHING,
                 OrderUpdate.Money.UNKNOWN,
-                OrderUpdate.Money.UNKNOWN);
+                OrderUpdate.Money.UNKNOWN,
+                false);
     }
 
     private List<String> events() {

@@ -13,7 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 
-/** Size that the feed shows and no book holds. Matching and the record of best prices know nothing of it. */
+/** Size that the feed shows and no book holds. Matching and the record of prices that could be had know nothing of it. */
 public final class Phantoms {
     private final Context context;
     private final Books books;
@@ -52,6 +52,17 @@ public final class Phantoms {
                 .filter(level -> !Objects.equals(before.get(level), sizes.get(level)))
                 .filter(level -> books.trading(level.contract) == Trading.OPEN)
                 .forEach(level -> feed.level(level.contract, level.bid, level.price, realSize(level)));
+    }
+
+    /** The best price that has any, or 0. */
+    public int best(int contract, boolean bid) {
+        int best = 0;
+        for (Level level : sizes.keySet()) {
+            if (level.contract == contract && level.bid == bid && (best == 0 || bid == (level.price > best))) {
+                best = level.price;
+            }
+        }
+        return best;
     }
 
     long at(int contract, boolean bid, int price) {

@@ -13,7 +13,7 @@ import java.util.Arrays;
  * contracts are watched, and a price that soon went is left out, which keeps the record small.
  */
 public final class StandingPrices implements BookSide.Watcher {
-    private static final int CONTRACTS = 8;
+    static final int CONTRACTS = 8;
     private static final long STOOD_MIN_MICROS = 100_000;
     private static final int CENT = Books.DOLLAR / 100;
     private static final int SMALL_FILL_STEPS_MAX = 16;

@@ -30,6 +30,8 @@
  *   <li><b>{@code cancelByHand}:</b> {@code id, arrival}. The event of that name takes it.
  *   <li><b>{@code cancelRead}:</b> {@code id}. A cancel is read, before its latency.
  *   <li><b>{@code withheld}:</b> {@code id}. A fault delays or drops a reply.
+ *   <li><b>{@code market}:</b> {@code contract, side, price}. Other firms' best price has changed, to 0 if they have none.
+ *       Only the eight busiest contracts have these lines.
  *   <li><b>{@code best}:</b> {@code contract, side, price, size, fee, worstFee, from, others, left}. A best price has
  *       stood since {@code from}, for 100 ms or more, in one of the first eight contracts. The fees are for each
  *       contract. {@code others} is the least that other firms had there, and {@code left} is the sum of the falls in
