@@ -28,6 +28,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Neither the desk's orders nor its customers' pass for the market, whoever leads. Venue A tells accounts apart. Stops sell at 0.45. */
@@ -139,6 +140,76 @@ class OneMarketTest {
         runFeeds(2_000);
 
         assertTriggers(stop, 4_000);
+    }
+
+    /** The desk's bid of 100 is behind another firm's 100, and the level falls to 100. */
+    @ParameterizedTest
+    @CsvSource({"false, false", "true, false", "false, true"})
+    void aLevelThatFallsToTheDesksSizeIsTheDesksOnlyOnceItsVenueSaysSo(boolean leaderChanges, boolean customer) {
+        bid(a, 5_000, 100);
+        bid(a, 4_000, 1_000);
+        long stop = shard.submit(stop(3_000));
+        if (customer) {
+            customerSends(Side.BUY, 5_000, 100);
+        } else {
+            colleagueBids(5_000);
+        }
+        a.reports(ChildState.WORKING, 0);
+        bid(a, 5_000, 200);
+        runFeeds(3_000);
+        a.answersEveryQuery();
+        a.drop();
+        runFeeds(10);
+
+        bid(a, 5_000, 100);
+        if (leaderChanges) {
+            shard.takeOver();
+        }
+        runFeeds(3_000);
+        assertWaits(stop);
+
+        a.logOn();
+        runFeeds(100);
+        a.answersEveryQuery();
+        assertTriggers(stop, 4_000);
+    }
+
+    @Test
+    void aStopThatOnlyTheDesksBidHoldsBackHasItAskedAboutAtOnce() {
+        bid(a, 5_000, 100);
+        bid(a, 4_000, 1_000);
+        long stop = shard.submit(stop(3_000));
+        colleagueBids(5_000);
+        a.reports(ChildState.WORKING, 0);
+        bid(a, 5_000, 200);
+        runFeeds(3_000);
+        a.answersEveryQuery();
+        runFeeds(10);
+
+        bid(a, 5_000, 100);
+        runFeeds(10);
+        a.answersEveryQuery();
+
+        assertTriggers(stop, 4_000);
+    }
+
+    @Test
+    void aChildThatItsVenueDoesNotHaveHoldsNoStopBack() {
+        shard.change(new DeskChange.PutVenues(List.of(new VenueTerms("A", Finality.NONE, 100, 3_000, 0, Fees.FREE))));
+        bid(a, 4_600, 100);
+        bid(a, 4_400, 100);
+        colleagueRests(5_000);
+        colleagueBids(5_000);
+        long stop = shard.submit(stop(3_000));
+        runFeeds(6_000);
+
+        a.doesNotFind(
+                a.child().childId(),
+                a.queries.get(a.queried.lastIndexOf(a.child().childId())),
+                0);
+        bid(a, 4_600, 0);
+
+        assertTriggers(stop, 4_400);
     }
 
     @ParameterizedTest
@@ -260,14 +331,18 @@ class OneMarketTest {
         return order;
     }
 
-    private void customerRests(Side side, int price) {
+    private void customerSends(Side side, int price, long size) {
         OrderOptions ann = OrderOptions.NONE.withAccount("ann").withVenues(List.of("A"));
         shard.leader.submit(
                 new OrderKey("acme", "C", "ann"),
-                new Terms(side, Outcome.YES, 1_00, price, TimeInForce.GTC, 0, ann),
+                new Terms(side, Outcome.YES, size * 100, price, TimeInForce.GTC, 0, ann),
                 TestShard.NEW);
         shard.commit();
         assertThat(a.child().price()).isEqualTo(price);
+    }
+
+    private void customerRests(Side side, int price) {
+        customerSends(side, price, 1);
         a.reports(ChildState.WORKING, 0);
         a.shows(side == Side.BUY, price, 1);
         runFeeds(100);

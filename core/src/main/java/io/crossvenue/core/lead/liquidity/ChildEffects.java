@@ -101,6 +101,7 @@ public final class ChildEffects {
         if (child.intent().resting()) {
             bookOf(order, child).resize(Liquidity.ownChild(order, child), 0);
             bookOf(order, child).heardOf(Liquidity.ownChild(order, child));
+            bookOf(order, child).release(child.id());
         }
     }
 

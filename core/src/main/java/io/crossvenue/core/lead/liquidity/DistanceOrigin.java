@@ -75,9 +75,7 @@ public final class DistanceOrigin {
         Side maker = outcome.side(taker, Outcome.YES).opposite();
         int best = 0;
         for (Book book : tradable) {
-            int price = withUnsound || (!book.halted() && !liquidity.crossed.suspect(book))
-                    ? priceOf.applyAsInt(book, maker)
-                    : 0;
+            int price = withUnsound || liquidity.others.counts(book) ? priceOf.applyAsInt(book, maker) : 0;
             best = BestPrice.better(maker, best, price);
         }
         return best == 0 ? NONE : costOf(best);

@@ -1,7 +1,6 @@
 package io.crossvenue.core.lead.liquidity;
 
 import io.crossvenue.core.Time;
-import io.crossvenue.core.gateway.Gateway;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.market.Ladder;
 import io.crossvenue.core.money.Dollars;
@@ -43,17 +42,27 @@ final class FeedDoubts {
         if (!leading || !liquidity.known(book).restedBeforeTerm || passed.contains(book.venue())) {
             return false;
         }
-        Gateway gateway = liquidity.gateway(book);
-        long ageNs = time.nowNs() - termStartNs;
-        if (!gateway.timing().knowsClock()) {
-            return ageNs < AWAITED_NS;
+        if (!liquidity.gateway(book).timing().knowsClock()) {
+            return time.nowNs() - termStartNs < AWAITED_NS;
         }
-        long pastMicros = book.feed().caughtUpMicros() - (gateway.firstArrivalMicros() - ageNs / 1_000);
+        long pastMicros = book.feed().caughtUpMicros() - termStartMicros(book);
         if (pastMicros >= RestingSizes.FEED_TIME_ERROR_MICROS) {
             passed.add(book.venue());
             return false;
         }
         return pastMicros < 0 || changedBeforeTerm.contains(book.listing());
+    }
+
+    /** On the venue's clock, or a time that no report has reached if that is not known. It is 0 if no earlier leader had a child there. */
+    long inheritedAtMicros(Book book) {
+        if (!leading || !liquidity.known(book).restedBeforeTerm) {
+            return 0;
+        }
+        return liquidity.gateway(book).timing().knowsClock() ? termStartMicros(book) : Long.MAX_VALUE;
+    }
+
+    private long termStartMicros(Book book) {
+        return liquidity.gateway(book).firstArrivalMicros() - (time.nowNs() - termStartNs) / 1_000;
     }
 
     /** The best price that the book may have and does not show, or 0. */

@@ -23,11 +23,13 @@ public final class OtherFirms {
 
     private final Liquidity liquidity;
     private final FeedDoubts feeds;
+    private final LoneLevels loneLevels;
 
     OtherFirms(Liquidity liquidity, Time time) {
         this.liquidity = liquidity;
         lookAlikes = new LookAlikes(time);
         feeds = new FeedDoubts(liquidity, time);
+        loneLevels = new LoneLevels(liquidity, feeds);
     }
 
     /** Call it as the term begins. */
@@ -44,6 +46,27 @@ public final class OtherFirms {
         }
     }
 
+    /** The feed has taken so much off a level at which the desk or a customer may rest, and left that size. */
+    public void levelFell(Book book, Side maker, int price, long fall, long size) {
+        loneLevels.levelFell(book, maker, price, fall, size);
+    }
+
+    /** Asks the venues about the children at better prices than this one, where they keep a level in doubt. Each costs a query. */
+    public void askAboutDoubts(String contract, Side maker, int betterThan) {
+        for (Book book : liquidity.books(contract)) {
+            Ladder ladder = book.side(maker);
+            for (int rank = 0; counts(book) && rank < ladder.depth(); rank++) {
+                int price = ladder.price(rank);
+                long shown = ladder.size(rank);
+                if (maker.cost(price - betterThan) > 0
+                        && shown <= liquidity.own(book).contract().restingSize(book.venue(), maker, price)
+                        && mayHave(book, maker, price, shown)) {
+                    loneLevels.ask(book, maker, price);
+                }
+            }
+        }
+    }
+
     /** Over all the contract's books, but for those that a feed calls halted and those that are barred as crossed. */
     public BestPrice best(String contract, Side maker) {
         return best(contract, maker, INDEXED);
@@ -53,7 +76,7 @@ public final class OtherFirms {
     public BestPrice best(String contract, Side maker, OwnSizes desks) {
         BestPrice best = BestPrice.NONE;
         for (Book book : liquidity.books(contract)) {
-            if (!book.halted() && !liquidity.crossed.suspect(book)) {
+            if (counts(book)) {
                 best = best.or(on(book, maker, desks), maker);
             }
         }
@@ -107,6 +130,10 @@ public final class OtherFirms {
         return Math.max(0, shown - own);
     }
 
+    boolean counts(Book book) {
+        return !book.halted() && !liquidity.crossed.suspect(book);
+    }
+
     private boolean has(Book book, Side maker, int price, long shown, OwnSizes desks) {
         return size(book, maker, price, shown) > 0 && shown > desks.at(book, maker, price);
     }
@@ -118,6 +145,7 @@ public final class OtherFirms {
         long notCustomers = customers == null ? shown : customers.othersAtMost(maker, price, shown);
         return shown != ours.contract().restingSize(book.venue(), maker, price)
                 || ours.othersAtMost(maker, price, notCustomers) > 0
-                || lookAlikes.mayBeOthers(book, maker, price, shown);
+                || lookAlikes.mayBeOthers(book, maker, price, shown)
+                || !loneLevels.confirmed(book, maker, price);
     }
 }

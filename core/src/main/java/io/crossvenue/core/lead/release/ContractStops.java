@@ -11,7 +11,9 @@ import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.TreeMap;
@@ -25,6 +27,9 @@ final class ContractStops implements Book.BestWatcher {
     /** Nothing announces the end of a doubt. */
     private static final long DOUBT_NS = 20 * Time.MILLIS;
 
+    /** A doubt that holds a reached stop back is put to its venue this often. */
+    private static final long ASK_EVERY_NS = 500 * Time.MILLIS;
+
     private final String contract;
     private final Context context;
     // The orders' numbers, by the cost of their stop in YES. The market reaches the lowest first.
@@ -34,6 +39,7 @@ final class ContractStops implements Book.BestWatcher {
     private long nearestSell = Long.MAX_VALUE;
     private List<Book> watched = List.of();
     private boolean lookDue;
+    private final Map<Side, Long> askedNs = new EnumMap<>(Side.class);
 
     /** What all of a leader's contracts share. */
     record Context(
@@ -111,6 +117,17 @@ final class ContractStops implements Book.BestWatcher {
         }
         if (best.inDoubt() && (best.sure() == 0 || taker.cost(best.sure()) >= nearest(taker))) {
             lookSoon(DOUBT_NS);
+            if (best.sure() != 0) {
+                askAboutDoubts(taker);
+            }
+        }
+    }
+
+    private void askAboutDoubts(Side taker) {
+        Long lastNs = askedNs.get(taker);
+        if (lastNs == null || context.time.nowNs() - lastNs >= ASK_EVERY_NS) {
+            askedNs.put(taker, context.time.nowNs());
+            context.liquidity.others.askAboutDoubts(contract, taker.opposite(), (int) taker.cost(nearest(taker)));
         }
     }
 
