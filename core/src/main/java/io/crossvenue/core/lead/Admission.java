@@ -86,9 +86,7 @@ final class Admission {
         }
         if (RiskCheck.mayAddRisk(order, wanted)) {
             requireListed(order.key(), wanted, booksOf(order.key().contract(), wanted));
-            if (!order.awaitsTrigger()) {
-                requireNear(order.key(), wanted);
-            }
+            requireNear(order.key(), wanted, order.awaitsTrigger());
         }
         if (wanted.size() != latest.size() && wanted.size() > order.filled()) {
             requireTradable(order.key(), wanted, order.filled(), liquidity.books(order));
@@ -110,9 +108,7 @@ final class Admission {
 
     private void checkNew(OrderKey key, Terms terms, List<Book> books) {
         requireListed(key, terms, books);
-        if (terms.options().extra().stopPrice() == 0) {
-            requireNear(key, terms);
-        }
+        requireNear(key, terms, terms.options().extra().stopPrice() != 0);
         requireTradable(key, terms, 0, books);
         WorkableSizes.require(liquidity, books, terms, time.wallMicros());
     }
@@ -141,9 +137,11 @@ final class Admission {
         }
     }
 
-    private void requireNear(OrderKey key, Terms terms) {
+    private void requireNear(OrderKey key, Terms terms, boolean awaitsTrigger) {
         int distance = proposals.ledger().desk().limitsOf(key.trader()).distance();
-        if (distance != 0) {
+        if (distance != 0 && awaitsTrigger) {
+            DistanceCheck.requireNearStop(liquidity, key.contract(), terms, distance);
+        } else if (distance != 0) {
             DistanceCheck.require(liquidity, proposals.ledger(), key.contract(), terms, distance);
         }
     }

@@ -198,15 +198,13 @@ class OneMarketTest {
         shard.change(new DeskChange.PutVenues(List.of(new VenueTerms("A", Finality.NONE, 100, 3_000, 0, Fees.FREE))));
         bid(a, 4_600, 100);
         bid(a, 4_400, 100);
-        colleagueRests(5_000);
         colleagueBids(5_000);
+        String lost = a.child().childId();
+        colleagueRests(5_000);
         long stop = shard.submit(stop(3_000));
         runFeeds(6_000);
 
-        a.doesNotFind(
-                a.child().childId(),
-                a.queries.get(a.queried.lastIndexOf(a.child().childId())),
-                0);
+        a.doesNotFind(lost, a.queries.get(a.queried.lastIndexOf(lost)), 0);
         bid(a, 4_600, 0);
 
         assertTriggers(stop, 4_400);

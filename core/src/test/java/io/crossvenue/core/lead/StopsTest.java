@@ -1,6 +1,7 @@
 package io.crossvenue.core.lead;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossvenue.core.desk.Adjustment;
 import io.crossvenue.core.desk.DeskChange;
@@ -11,6 +12,7 @@ import io.crossvenue.core.lead.jobs.Tactics;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.market.Market;
 import io.crossvenue.core.money.Sizes;
+import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.ExtraTerms;
@@ -247,10 +249,28 @@ class StopsTest {
     }
 
     @Test
-    void itsDistanceIsCheckedAtItsTriggerAndNotBefore() {
+    void itsDistanceIsMeasuredFromItsStopAtEntryAndFromTheMarketIfThatIsPastIt() {
         shard.change(new DeskChange.SetLimits("", new Limits(0, 0, 500, 0, 2_000, 500)));
         long near = shard.submit(stop());
+
+        assertThatThrownBy(() -> shard.submit(stop(Side.SELL, Outcome.YES, 4_500, 3_900)))
+                .hasMessageContaining("further than 0.05 from the stop price of 0.45");
+        assertThatThrownBy(() -> shard.submit(stop(Side.BUY, Outcome.NO, 5_500, 6_100)))
+                .hasMessageContaining("further than 0.05 from the stop price of 0.55");
+        assertThatThrownBy(() -> shard.amend(near, new Amendment("a", 0, 3_900)))
+                .hasMessageContaining("from the stop price");
+        assertThatThrownBy(() -> shard.submit(stop(Side.SELL, Outcome.YES, 9_000, 4_400)))
+                .hasMessageContaining("from the market at 0.50");
+        assertThat(shard.order(shard.submit(stop(Side.SELL, Outcome.YES, 9_000, 4_500)))
+                        .children())
+                .isNotEmpty();
+    }
+
+    @Test
+    void itsDistanceIsCheckedAgainAtItsTrigger() {
+        long near = shard.submit(stop());
         long far = shard.submit(stop(Side.SELL, Outcome.YES, 4_500, 3_800));
+        shard.change(new DeskChange.SetLimits("", new Limits(0, 0, 500, 0, 2_000, 500)));
 
         fall();
 
