@@ -201,11 +201,18 @@ class OneMarketTest {
         colleagueBids(5_000);
         String lost = a.child().childId();
         colleagueRests(5_000);
+        String resting = a.child().childId();
         long stop = shard.submit(stop(3_000));
         runFeeds(6_000);
 
         a.doesNotFind(lost, a.queries.get(a.queried.lastIndexOf(lost)), 0);
+        bid(a, 5_000, 150);
+        bid(a, 5_000, 100);
         bid(a, 4_600, 0);
+        runFeeds(10);
+        long query = a.queries.get(a.queried.lastIndexOf(resting));
+        a.says(new VenueReport.Found(
+                resting, a.now(), query, a.now(), ChildState.WORKING, 0, List.of(), Trouble.NONE, ""));
 
         assertTriggers(stop, 4_400);
     }

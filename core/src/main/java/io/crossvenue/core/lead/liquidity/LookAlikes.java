@@ -20,7 +20,7 @@ final class LookAlikes {
 
     private boolean started;
 
-    /** @param desks whether a level that shows this size may be all the desk's, or else may be other firms' */
+    /** A level that shows this size may be all the desk's, or if {@code desks} is false, may be other firms'. */
     private record Sighting(int book, boolean bid, int price, long size, boolean desks) {}
 
     LookAlikes(Time time) {

@@ -72,7 +72,7 @@ public final class OtherFirms {
         return best(contract, maker, INDEXED);
     }
 
-    /** @param desks for a standby, whose indexes lack the children of orders that are changing */
+    /** The same for a standby, whose indexes lack the children of orders that are changing. */
     public BestPrice best(String contract, Side maker, OwnSizes desks) {
         BestPrice best = BestPrice.NONE;
         for (Book book : liquidity.books(contract)) {
