@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossvenue.core.Fees;
+import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.Limits;
@@ -11,7 +12,9 @@ import io.crossvenue.core.desk.Role;
 import io.crossvenue.core.desk.SelfTradeScope;
 import io.crossvenue.core.desk.Trader;
 import io.crossvenue.core.desk.VenueTerms;
+import io.crossvenue.core.lead.jobs.Tactics;
 import io.crossvenue.core.market.Book;
+import io.crossvenue.core.market.Market;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.ExtraTerms;
@@ -25,6 +28,7 @@ import io.crossvenue.core.venue.Guarantees;
 import io.crossvenue.core.venue.VenueReport;
 import io.crossvenue.core.venue.VenueReport.Trouble;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -193,19 +197,26 @@ class OneMarketTest {
         assertTriggers(stop, 4_000);
     }
 
-    @Test
-    void aChildThatItsVenueDoesNotHaveHoldsNoStopBack() {
+    @ParameterizedTest
+    @ValueSource(strings = {"never", "before", "after"})
+    void aChildThatItsVenueDoesNotHaveHoldsNoStopBack(String cancelled) {
         shard.change(new DeskChange.PutVenues(List.of(new VenueTerms("A", Finality.NONE, 100, 3_000, 0, Fees.FREE))));
         bid(a, 4_600, 100);
         bid(a, 4_400, 100);
-        colleagueBids(5_000);
+        long order = colleagueBids(5_000);
         String lost = a.child().childId();
         colleagueRests(5_000);
         String resting = a.child().childId();
         long stop = shard.submit(stop(3_000));
         runFeeds(6_000);
 
+        if (cancelled.equals("before")) {
+            shard.cancel(order);
+        }
         a.doesNotFind(lost, a.queries.get(a.queried.lastIndexOf(lost)), 0);
+        if (cancelled.equals("after")) {
+            shard.cancel(order);
+        }
         bid(a, 5_000, 150);
         bid(a, 5_000, 100);
         bid(a, 4_600, 0);
@@ -232,6 +243,39 @@ class OneMarketTest {
 
         bid(a, 5_000, 0);
         assertTriggers(stop, 4_400);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aBookHoldsAStopBackWhileItsFeedIsStillDescribingOthers(boolean seenBefore) {
+        List<Contract> others = IntStream.range(0, 5)
+                .mapToObj(number -> new Contract("D" + number, "", List.of()))
+                .toList();
+        shard.change(new DeskChange.PutContracts(others));
+        if (seenBefore) {
+            shard.market.follow(shard.ledger.desk());
+            bid(a, 5_000, 100);
+        }
+        long stop = shard.submit(stop(2_500));
+        if (seenBefore) {
+            shard.market.feed("A").broke();
+        } else {
+            shard.market = new Market(0, 1);
+            shard.standby = new Leader(shard.ledger, shard.market, 1, shard.time, Tactics.STANDARD, shard);
+            shard.market.follow(shard.ledger.desk());
+            shard.market.feed("B").reset(0, Book.State.OPEN);
+            shard.newLeader();
+        }
+        bid(b, 3_000, 100);
+
+        for (int key = 1; key <= others.size(); key++) {
+            shard.market.feed("A").reset(key, Book.State.OPEN);
+            runFeeds(3_000);
+            assertWaits(stop);
+        }
+
+        runFeeds(6_000);
+        assertTriggers(stop, 3_000);
     }
 
     @Test

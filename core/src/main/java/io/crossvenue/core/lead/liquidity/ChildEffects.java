@@ -99,9 +99,12 @@ public final class ChildEffects {
     /** Its venue does not have the child, so none of the size at its price is the child's. It keeps that price. */
     public void absent(Order order, Child child) {
         if (child.intent().resting()) {
-            bookOf(order, child).resize(Liquidity.ownChild(order, child), 0);
-            bookOf(order, child).heardOf(Liquidity.ownChild(order, child));
-            bookOf(order, child).release(child.id());
+            OwnBook book = bookOf(order, child);
+            Own ours = Liquidity.ownChild(order, child);
+            book.resize(ours, 0);
+            book.heardOf(ours);
+            book.release(child.id());
+            book.release(leaving(child));
         }
     }
 
@@ -162,12 +165,11 @@ public final class ChildEffects {
     /** The feed may show that a resting child has gone before its venue confirms the cancel. */
     public void cancelling(Order order, Child child) {
         if (child.intent().resting() && !child.state().ended()) {
-            willChange(order, child)
-                    .markLeaving(
-                            leaving(child),
-                            Liquidity.ownChild(order, child),
-                            child.atRisk(),
-                            liquidity.gateway(child).firstArrivalMicros());
+            OwnBook book = willChange(order, child);
+            Own ours = Liquidity.ownChild(order, child);
+            long size = Math.min(child.atRisk(), book.sizeOf(ours)); // An absent child has none there.
+            book.markLeaving(
+                    leaving(child), ours, size, liquidity.gateway(child).firstArrivalMicros());
         }
     }
 

@@ -13,6 +13,8 @@ import java.util.Set;
 final class FeedDoubts {
     /** A book that has just gone, or has yet to come, may hold the best price for this long. */
     private static final long AWAITED_NS = 2_000 * Time.MILLIS;
+    /** Some venues take minutes to describe all their books. A feed is still at it until it has described none for this long. */
+    private static final long DESCRIBING_MICROS = 10_000_000;
     /** A feed that falls silent is known to be lost within this time of its last word. */
     private static final long SILENCE_MICROS = 1_000_000;
 
@@ -78,7 +80,7 @@ final class FeedDoubts {
             known.awaitedSinceMicros = book.staleSinceMicros();
             known.awaitedUntilNs = time.nowNs() + AWAITED_NS - (watched || !book.seen() ? 0 : alreadyAwaitedNs(book));
         }
-        if (time.nowNs() - known.awaitedUntilNs >= 0) {
+        if (time.nowNs() - known.awaitedUntilNs >= 0 && !book.feed().describedABookWithin(DESCRIBING_MICROS)) {
             return 0;
         } else if (!book.seen()) {
             // A router may lead before it has dialled every feed.
