@@ -18,7 +18,7 @@ class NumbersByHashTest {
         NumbersByHash index = new NumbersByHash();
         Set<Long> plain = new TreeSet<>();
         for (int step = 0; step < 5_000; step++) {
-            long number = 1 + random.nextInt(100);
+            long number = random.nextLong(1, 101);
             long hash = number % HASHES;
             if (plain.add(number)) {
                 index.add(hash, number);

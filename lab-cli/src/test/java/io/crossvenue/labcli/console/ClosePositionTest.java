@@ -105,7 +105,7 @@ class ClosePositionTest extends ConsoleFixture {
     void aHedgeClosesInTurnsSoASideThatFailsLeavesATenthOfItOpen() throws Exception {
         CLUSTER.setBook("birch", "C4", "", "0.50 5000");
         open(4, "C4", "0.40 5000", "", "alder 800", "birch -800");
-        String bid = terminal.json("buy C4 800 0.10 --tif gtc --reduce-only --as T4")
+        String bid = terminal.json("buy C4 800 0.10 --tif gtc --venues birch --as T4")
                 .path("orderId")
                 .asText();
         browser.sees("dialog", "open orders to buy 800");
