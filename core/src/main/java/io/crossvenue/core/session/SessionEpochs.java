@@ -35,6 +35,11 @@ public final class SessionEpochs {
         return epochs.values().stream().flatMap(own -> own.values().stream()).toList();
     }
 
+    /** The first epoch of each session's last Logon. The raises within a Logon concern only the shard that saw them. */
+    public List<SessionEpoch> logons() {
+        return all().stream().map(epoch -> lastLogon(epoch.session())).toList();
+    }
+
     /** The epoch for a new Logon. The clock keeps it above those that a restore of this shard has forgotten. */
     public SessionEpoch next(FixSession.Id session, long nowMicros) {
         long last = of(session).values().stream()
@@ -53,10 +58,15 @@ public final class SessionEpochs {
         return raiseIfLater(epoch);
     }
 
-    /** Returns whether the epoch is later than any that has been seen. */
-    public boolean raiseIfLater(SessionEpoch epoch) {
+    /** Whether the epoch is later than any that has been seen. */
+    public boolean isLater(SessionEpoch epoch) {
         SessionEpoch highest = highest(epoch.session());
-        if (highest != null && !highest.isBefore(epoch)) {
+        return highest == null || highest.isBefore(epoch);
+    }
+
+    /** Returns {@link #isLater}. */
+    public boolean raiseIfLater(SessionEpoch epoch) {
+        if (!isLater(epoch)) {
             return false;
         }
         put(epoch);

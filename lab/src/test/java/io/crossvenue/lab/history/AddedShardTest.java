@@ -25,6 +25,8 @@ import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.Stop;
+import io.crossvenue.core.session.FixSession;
+import io.crossvenue.core.session.SessionEpoch;
 import io.crossvenue.platform.LinkQuality;
 import io.crossvenue.replication.Membership;
 import io.crossvenue.replication.Placement;
@@ -211,6 +213,49 @@ class AddedShardTest {
     }
 
     @Test
+    void aConnectionThatWasTakenOverTradesOnNoNewShardHoweverLateThatWas() {
+        start(1, 3);
+        List<SessionEpoch> epochs = new ArrayList<>();
+        routers.askForShard(false);
+        while (routers.shards().count() == 1) {
+            FixSession.Id engine = new FixSession.Id("ann", "engine" + epochs.size());
+            epochs.add(logOn(engine));
+            logOn(engine);
+            routers.runFor(7);
+        }
+        list(1);
+
+        assertThat(epochs).hasSizeGreaterThan(3);
+        for (SessionEpoch stale : epochs) {
+            assertThat(routers.refused(routers.send(front ->
+                                    front.submit(NEW, RESTING, front.now().in(stale))))
+                            .code())
+                    .isEqualTo(RefusalCode.SUPERSEDED);
+        }
+    }
+
+    private SessionEpoch logOn(FixSession.Id engine) {
+        return routers.ask(front -> front.openSession(engine, 1, true, front.now()))
+                .epoch();
+    }
+
+    @Test
+    void aLeaseLapsesNoLaterOnTheNewShard() {
+        start(1, 3);
+        routers.ask(front -> front.renewLease(new Lease(new Lease.Id("ann", "bot"), 60_000), front.now()));
+        long renewedMicros = routers.world.wallMicros();
+        routers.runFor(20_000);
+        routers.addShard(false);
+        list(1);
+        routers.ask(front -> front.submit(NEW, RESTING.with(OrderOptions.NONE.withLease("bot"))));
+
+        routers.runFor(59_000 - (routers.world.wallMicros() - renewedMicros) / 1_000);
+        assertThat(routers.liveAtVenue()).isOne();
+        routers.runFor(2_000);
+        assertThat(routers.liveAtVenue()).isZero();
+    }
+
+    @Test
     void aLeaseFromBeforeItHoldsOnTheNewShard() {
         start(1, 3);
         routers.ask(front -> front.renewLease(new Lease(new Lease.Id("ann", "bot"), 10_000), front.now()));
@@ -342,16 +387,19 @@ class AddedShardTest {
 
     @Test
     void aVenueThatIsSlowToFreeTheSearchsOwnSessionHidesNoShard() {
-        start(1, 3);
+        FaultyAdapter adapter = startWithFaultyAdapter();
         IntStream.range(0, 3).forEach(each -> routers.addShard(false));
         tradeOnAnAddedShard();
         routers.nodes.forEach(node -> node.machine.powerOff());
         allowSessions(2);
+        routers.nodes.forEach(node -> node.file.maxShards = 5);
+        adapter.grantedShards = 4; // So the first probe to get in is not the one that would find children.
         long queriesBefore = routers.venue.stats().queries();
 
         restoreInitsFolders();
         routers.await(() -> routers.venue.stats().queries() > queriesBefore + 1); // Shard 0 and a probe have asked.
         allowSessions(1);
+        adapter.grantedShards = 5;
         routers.runFor(500);
         assertThat(routers.count(RouterEvent.FORGOTTEN_SHARD_FOUND)).isZero();
         allowSessions(5);

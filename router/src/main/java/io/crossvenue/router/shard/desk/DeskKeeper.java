@@ -42,10 +42,13 @@ public final class DeskKeeper {
     private final Reopening reopening;
     private final DeskSource routers;
     private final DeskCopier copier;
+    private final ShardBriefings briefings;
     private long stagedAtNs;
     private boolean looking;
 
-    public DeskKeeper(RouterContext context, LeaderTerm term, Reopening reopening, DeskSource routers) {
+    public DeskKeeper(
+            RouterContext context, LeaderTerm term, Reopening reopening, DeskSource routers, ShardBriefings briefings) {
+        this.briefings = briefings;
         this.reopening = reopening;
         this.context = context;
         this.term = term;
@@ -106,9 +109,11 @@ public final class DeskKeeper {
         }
         lastWord.checkDeskChange(own(), whole);
         DeskBounds.check(own(), whole);
-        if (whole instanceof DeskChange.OpenShard open
-                && open.shard().shard() > context.shards(own()).count()) {
-            throw new Refusal(Refusal.Kind.CONFLICT, "shards open in the order of their numbers");
+        if (whole instanceof DeskChange.OpenShard open) {
+            if (open.shard().shard() > context.shards(own()).count()) {
+                throw new Refusal(Refusal.Kind.CONFLICT, "shards open in the order of their numbers");
+            }
+            briefings.requireCurrent(open.shard().shard());
         }
         DeskChanges.each(whole, DeskChange.PutContracts.class)
                 .flatMap(put -> put.contracts().stream())

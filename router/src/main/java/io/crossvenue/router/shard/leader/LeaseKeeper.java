@@ -16,11 +16,13 @@ import io.crossvenue.router.call.Call;
 import io.crossvenue.router.call.Caller;
 import io.crossvenue.router.call.LastWord;
 import io.crossvenue.router.call.Notice;
+import io.crossvenue.router.call.Notice.Briefing.AgedLease;
 import io.crossvenue.router.shard.reads.SharedConfirmations;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
@@ -98,9 +100,6 @@ public final class LeaseKeeper {
     public void start(CallHandlers handlers) {
         handlers.on(Call.RenewLease.class, (caller, call) -> renew(caller, call.lease()));
         handlers.on(Call.ProlongLease.class, (caller, call) -> prolong(caller, call.lease()));
-        handlers.on(
-                Call.ShowLeases.class,
-                (caller, call) -> term.tellWhenCommitted(caller, new Notice.LeasesAre(caller.id(), leases().all())));
         // The last leader may have had a renewal at any time until now, so no older one may change a length.
         ChangeDate unknown = new ChangeDate(0, term.wallMicros(), 0, 0);
         for (Lease lease : leases().all()) {
@@ -116,14 +115,33 @@ public final class LeaseKeeper {
         look();
     }
 
+    /** The live leases. Each age leaves it as long on another shard as it has here. */
+    public List<AgedLease> withAges() {
+        return leases().all().stream()
+                .map(lease -> {
+                    Timer timer = Objects.requireNonNull(renewals.get(lease.id())).timer;
+                    return new AgedLease(lease, Math.max(0, timer.lengthNs - (timer.dueNs - served.nowNs())));
+                })
+                .toList();
+    }
+
     /** A new shard begins each of these that it lacks, so that no bot has to renew before it can trade there. */
-    public void adopt(List<Lease> elsewhere) {
-        for (Lease lease : elsewhere) {
+    public void adopt(List<AgedLease> elsewhere) {
+        for (AgedLease aged : elsewhere) {
+            Lease lease = aged.lease();
             if (leases().get(lease.id()) == null) {
                 term.leader.propose(new CancelCommand.PutLease(lease));
-                keep(lease.id(), new Renewal(timerOfAge(lease, 0), ChangeDate.NONE));
+                keep(lease.id(), new Renewal(adoptedTimer(lease, aged.ageNs()), ChangeDate.NONE));
+            } else {
+                extendIfLive(lease.id(), own -> adoptedTimer(own, aged.ageNs()));
             }
         }
+    }
+
+    /** All of that age counts, though it may be from before this term. */
+    private Timer adoptedTimer(Lease lease, long ageNs) {
+        long lengthNs = lease.ttlMillis() * Time.MILLIS;
+        return new Timer(term.nowNs() - ageNs, lengthNs, served.nowNs() + lengthNs - ageNs, 0);
     }
 
     /** An outage can put off a lapse, but it is no sign of life. */

@@ -1,8 +1,7 @@
 package io.crossvenue.router.shard.leader;
 
-import io.crossvenue.core.cancel.Lease;
 import io.crossvenue.replication.Placement;
-import java.util.List;
+import io.crossvenue.router.call.Notice;
 import java.util.function.Consumer;
 
 /** What a leader needs from the rest of the cluster when shards are added. Any thread may call it, and answers come on any. */
@@ -16,6 +15,6 @@ public interface ShardGrowth {
     /** Asks for a placement with so many shards, and does not say how it went. */
     void addShards(int total);
 
-    /** Gives shard 0's live leases, or nothing if it does not answer. */
-    void leases(Consumer<List<Lease>> answer);
+    /** Gives shard 0's briefing for that added shard, or nothing if it does not answer. */
+    void briefing(int shard, Consumer<Notice.Briefing> answer);
 }
