@@ -57,7 +57,7 @@ class CustomersTest {
         books.route(close, "alder", 100);
         books.route(books.submit("B/d", "C", -500, false), "alder", 500);
         assertThatThrownBy(() -> books.route(books.submit("B/a", "C", -1, false), "alder", 1))
-                .hasMessageContaining("pass zero");
+                .hasMessageContaining("pass flat");
     }
 
     @Test
