@@ -58,6 +58,32 @@ class SlicesTest {
     }
 
     @Test
+    void oneThatFallsDueWhileAnEarlierCommandWaitsToBeLoggedIsNotSkipped() {
+        long order = sliced(100, 10_000, 2_500);
+        run(2_490);
+
+        shard.leader.propose(new ShardCommand.Alert("ops", "earlier"));
+        shard.time.advance(20, () -> {});
+        run(20);
+
+        assertThat(released(order)).isEqualTo(50);
+    }
+
+    @Test
+    void aSlicedCloseWaitsWhileOnlyTheVenueThatHoldsItHasHalted() {
+        shard.change(new DeskChange.Adjust(
+                List.of(new Adjustment("a", "T", "C", "A", Sizes.of(-100), 5_000, 0, "", "ops", 0))));
+        Terms terms = terms(100, 10_000, 1_000);
+        long order = shard.submit(terms.with(terms.options().withReduceOnly(true)));
+        run(500);
+
+        shard.market.feed("A").halt(true);
+        run(4_600);
+
+        assertThat(released(order)).isEqualTo(10);
+    }
+
+    @Test
     void aNewLeaderGoesOnWhereTheLastOneStopped() {
         long order = sliced(100, 10_000, 1_000);
         run(1_000);

@@ -10,6 +10,7 @@ import io.crossvenue.core.market.Book;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Released;
 import io.crossvenue.core.order.SliceSchedule;
+import io.crossvenue.core.position.TraderPosition;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -21,6 +22,8 @@ final class SliceTimers {
     private static final long WAIT_MICROS_MAX = 1_000_000;
     /** An order that cannot trade is looked at this often. */
     private static final long HALTED_MICROS = 250_000;
+
+    private static final long RETRY_MICROS = 10_000;
 
     private final Proposals proposals;
     private final Liquidity liquidity;
@@ -110,7 +113,8 @@ final class SliceTimers {
         if (!mayTrade(order)) {
             put(order, now + HALTED_MICROS);
         } else if (!release(order)) {
-            put(order, Math.max(now + HALTED_MICROS, SliceSchedule.of(order).nextAfter(now)));
+            // The ledger goes by the open entry's time, which may be from before this slice began.
+            put(order, Math.max(now + RETRY_MICROS, SliceSchedule.of(order).nextAfter(proposals.atMicros())));
         }
     }
 
@@ -118,10 +122,17 @@ final class SliceTimers {
         for (Book book : liquidity.books(order)) {
             if (book.state() == Book.State.OPEN
                     && !liquidity.halted(book)
-                    && liquidity.availability(book) != Availability.AWAY) {
+                    && liquidity.availability(book) != Availability.AWAY
+                    && (!order.terms().options().reduceOnly() || isHeldAt(book, order))) {
                 return !proposals.ledger().history().holds(order);
             }
         }
         return false;
+    }
+
+    private boolean isHeldAt(Book book, Order close) {
+        TraderPosition position =
+                proposals.ledger().positions().of(close.holder(), close.key().contract());
+        return close.terms().yesSide().cost(position.sizeOn(book.venue())) < 0;
     }
 }
