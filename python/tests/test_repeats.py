@@ -41,7 +41,7 @@ def test_every_attempt_is_the_same_request(perishable: bool, script: str, outcom
     async def call() -> str:
         async with RawTestServer(answer) as server:
             routers = Routers([str(server.make_url(f"/{number}")) for number in range(3)], "key", None)
-            request = Request("POST", "/v1/orders", body={"clientOrderId": "a"}, decided=routers.decide())
+            request = Request("POST", "/v1/orders", body={"clientOrderId": "a"}, decided=routers.clock.decide())
             try:
                 await Repeater(routers).send(request, 60, perishable=perishable)
                 return "saved"
@@ -62,7 +62,7 @@ def test_a_call_that_no_router_got_waits_for_no_budget(monkeypatch: pytest.Monke
     async def call(dead_port: int) -> None:
         async with RawTestServer(AsyncMock(return_value=web.json_response({}))) as server:
             routers = Routers([f"http://127.0.0.1:{dead_port}", str(server.make_url("/1"))], "key", None)
-            await Repeater(routers).send(Request("POST", "/v1/orders", decided=routers.decide()), 60)
+            await Repeater(routers).send(Request("POST", "/v1/orders", decided=routers.clock.decide()), 60)
             await routers.close()
 
     with socket.socket() as dead:
@@ -134,7 +134,7 @@ def test_a_change_that_may_have_taken_effect_is_not_called_refused(method: str, 
         async with RawTestServer(answer) as server:
             routers = Routers([str(server.make_url(""))], "key", None)
             try:
-                await Repeater(routers).send(Request(method, "/v1/orders", decided=routers.decide()), 0.5)
+                await Repeater(routers).send(Request(method, "/v1/orders", decided=routers.clock.decide()), 0.5)
                 return "saved"
             except CrossvenueError as error:
                 return type(error).__name__

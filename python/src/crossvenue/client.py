@@ -96,7 +96,7 @@ class Client:
 
     def now(self) -> datetime:
         """The routers' time. Count `expire_at` from it."""
-        return self._routers.now()
+        return self._routers.clock.now()
 
     def new_id(self) -> str:
         return f"{self._prefix}-{next(self._order_numbers)}"
@@ -127,7 +127,7 @@ class Client:
         if options.get("display_size") is not None:
             options["display_size"] = arguments.number("display_size", options["display_size"])
         name = UnsentId(self.new_id()) if client_order_id is None else client_order_id
-        decided = self._routers.decide()
+        decided = self._routers.clock.decide()
         body = {
             "clientOrderId": name,
             "contract": contract,
@@ -251,7 +251,8 @@ class Client:
 
     async def change(self, method: str, path: str, body: Json | None = None, /, **query: str) -> Json:
         """Any change that is safe to repeat. Every attempt says when it was decided, so none undoes a later change."""
-        request = Request(method, path, arguments.query(query), body, self._routers.decide(), urgent=method == "DELETE")
+        decided = self._routers.clock.decide(late=(method, path) == ("DELETE", "/v1/orders"))
+        request = Request(method, path, arguments.query(query), body, decided, urgent=method == "DELETE")
         return await self._repeater.send(request, self._patience)
 
     async def _enter(self, submit: Request, terms: Json, patience: float) -> Json:

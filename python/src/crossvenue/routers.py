@@ -1,4 +1,4 @@
-"""The connections to the routers, the choice of one, and the cluster's time."""
+"""The connections to the routers, and the choice of one."""
 
 import asyncio
 import csv
@@ -8,17 +8,19 @@ import ssl
 import time
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, field
-from datetime import UTC, datetime, timedelta
+from datetime import UTC, datetime
 from decimal import Decimal
 from types import SimpleNamespace
 
 import aiohttp
 
+from .clock import ClusterClock
 from .errors import Refused
 from .models import Json
 
 PROBE_SECONDS = 2.0
 ANSWER_SECONDS = 6.0
+REREADS_MAX = 2
 
 
 @dataclass(frozen=True)
@@ -113,8 +115,7 @@ class Routers:
         """While no router serves, those that did not answer their last probe."""
         self._usual = session()
         self._urgent = session()
-        self._origin = datetime.min.replace(tzinfo=UTC)
-        self._decided = self._origin
+        self.clock = ClusterClock()
 
     async def close(self) -> None:
         await self._usual.close()
@@ -131,16 +132,6 @@ class Routers:
         in_turn = self.urls[start:] + self.urls[:start]
         return next((url for url in in_turn if url not in tried and url not in self._silent), None)
 
-    def now(self) -> datetime:
-        return self._origin + timedelta(seconds=time.monotonic())
-
-    def decide(self) -> datetime:
-        """A time that no other decision of this client has, since the routers recognise a repeat by it."""
-        now = self.now()
-        set_back = self._decided - now > timedelta(seconds=1)
-        self._decided = now if set_back else max(now, self._decided + timedelta(microseconds=1))
-        return self._decided
-
     async def find(self, patience: float) -> None:
         """Returns once a router with a leader in reach has told the time."""
         deadline = time.monotonic() + patience
@@ -148,6 +139,9 @@ class Routers:
             if time.monotonic() > deadline:
                 raise Refused(0, "no-leader", f"no router has a leader in reach; {self._last_probe}")
             await asyncio.sleep(0.1)
+        for _ in range(REREADS_MAX):  # The first call also connects, which says nothing of when the clock was read.
+            if not self.clock.precise:
+                await self._probe(self.current)
 
     async def watch(self) -> None:
         while True:
@@ -185,13 +179,8 @@ class Routers:
         answer = await self.attempt(url, Request("GET", "/v1/status"), PROBE_SECONDS)
         self._last_probe = f"{url} gave {answer.detail or answer.status}"
         if answer.body.get("leaderInReach"):
-            self._set_clock(datetime.fromisoformat(answer.body["time"]), asked)
+            self.clock.read(datetime.fromisoformat(answer.body["time"]), asked)
         return url, answer
-
-    def _set_clock(self, told: datetime, asked: float) -> None:
-        # A slow answer has wide bounds, so it leaves a good reading alone.
-        earliest, latest = told - timedelta(seconds=time.monotonic()), told - timedelta(seconds=asked)
-        self._origin = min(latest, max(earliest, self._origin))
 
     async def attempt(self, url: str, request: Request, seconds: float = ANSWER_SECONDS) -> Answer:
         headers = {"Crossvenue-Decided": time_text(request.decided)} if request.decided else {}

@@ -109,10 +109,11 @@ export const pause = () => new Promise((resolve) => setTimeout(resolve, REPEAT_E
 /**
  * The headers of a change that the user has just decided on. With them, no router applies it over a later change.
  * @param {string | null} [seen] the desk's revision that the user was looking at
+ * @param {boolean} [cancelsAll] a cancel-all spares later orders, so its time must not err early
  * @returns {Record<string, string>}
  */
-export function decidedNow(seen) {
-  return { "Crossvenue-Decided": new Date(routers.now()).toISOString(), ...(seen && { "Crossvenue-Seen": seen }) };
+export function decidedNow(seen, cancelsAll) {
+  return { "Crossvenue-Decided": new Date(cancelsAll ? routers.latest() : routers.now()).toISOString(), ...(seen && { "Crossvenue-Seen": seen }) };
 }
 
 /**
@@ -125,7 +126,7 @@ export function decidedNow(seen) {
  */
 export async function deliver(method, path, body, { about, kind, unsent, seen, onRepeat } = { about: path }) {
   const earlier = doubts.like({ method, path, body });
-  const doubt = { about, kind, unsent, method, path, body, headers: decidedNow(seen) };
+  const doubt = { about, kind, unsent, method, path, body, headers: decidedNow(seen, method === "DELETE" && path === "/v1/orders") };
   doubts.attend(doubt);
   if (earlier) doubts.remove(earlier); // This one stands for both.
   try {

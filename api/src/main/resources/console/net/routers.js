@@ -2,6 +2,8 @@
 
 const PROBE_EVERY_MS = 1000;
 const PROBE_TIMEOUT_MS = 2000;
+/** Routers' readings of the cluster's clock differ by less. */
+const MOVED_MS = 20;
 
 /** @typedef {import("./types.js").Status} Status */
 /** @typedef {{url: string, status: Status, originMs: [number, number]}} Probe `originMs`: bounds on the router's time when this page began */
@@ -16,6 +18,7 @@ class Routers extends EventTarget {
   /** @type {Status[]} while no router is serving, what each one that answers says of itself */
   answers = [];
   #originMs = performance.timeOrigin;
+  #latestOriginMs = -Infinity;
   #moved = new AbortController();
   #wake = () => {};
 
@@ -30,6 +33,11 @@ class Routers extends EventTarget {
   /** The chosen router's time, in milliseconds since the epoch. The browser's own clock may be wrong. */
   now() {
     return this.#originMs + performance.now();
+  }
+
+  /** The same, but a slow answer can only have made it late. */
+  latest() {
+    return Math.max(this.#originMs, this.#latestOriginMs) + performance.now();
   }
 
   /** Probes now, because a call or the stream has just failed. */
@@ -69,6 +77,8 @@ class Routers extends EventTarget {
     // A slow answer has wide bounds, so it leaves a good reading alone. Changes are put in order by this clock.
     const [earliest, latest] = chosen.originMs;
     this.#originMs = Math.min(latest, Math.max(earliest, this.#originMs));
+    const movedAhead = earliest - this.#latestOriginMs > MOVED_MS;
+    this.#latestOriginMs = movedAhead ? latest : Math.min(latest, Math.max(earliest, this.#latestOriginMs));
     if (chosen.url !== this.url) this.#moveTo(chosen.url);
   }
 

@@ -93,6 +93,35 @@ class HeldChangeTest extends ConsoleFixture {
         browser.seesNo("#doubts p");
     }
 
+    /** The cluster seems a minute ahead of the browser, and each reading of its clock takes a second to come back. */
+    @Test
+    void aCancelAllIsNotDatedEarlyBySlowAnswers() {
+        rest(CLUSTER.key(5), "C9");
+        openContract(0, CLUSTER.key(5), "C9");
+        browser.run("""
+                const real = fetch;
+                window.slowReadings = 0;
+                window.fetch = async (url, options) => {
+                    if (options.method === "DELETE") {
+                        window.earlyByMs = Date.now() + 60000 - Date.parse(new Headers(options.headers).get("Crossvenue-Decided"));
+                    }
+                    const answer = await real(url, options);
+                    if (!String(url).endsWith("/v1/status")) return answer;
+                    const status = { ...await answer.json(), time: new Date(Date.now() + 60000).toISOString() };
+                    await new Promise(resolve => setTimeout(resolve, 1000));
+                    slowReadings++;
+                    return Response.json(status);
+                };
+                """);
+        Browser.eventually(() -> assertThat((Long) browser.run("return slowReadings")).isPositive());
+
+        browser.click("#cancel-all");
+        browser.click(CONFIRM);
+
+        browser.seesNo("dialog[open]");
+        assertThat((Long) browser.run("return earlyByMs")).isLessThan(500);
+    }
+
     @Test
     void anAmendmentThatNeverArrivedIsNotMadeByAskingAboutIt() {
         String id = rest(CLUSTER.key(4), "C6");
