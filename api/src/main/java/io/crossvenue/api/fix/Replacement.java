@@ -134,7 +134,7 @@ final class Replacement {
             return;
         }
         Terms now = Objects.requireNonNullElse(order.amending(), order.terms());
-        boolean widens = ReportedOrder.widens(now, amendment.applyTo(now));
+        boolean widens = amendment.applyTo(now).widerThan(now);
         boolean stale = widens && sessionContext.front().latestClockMicros() > origin.staleAtMicros();
         if (stale
                 || sessionContext.mayHaveRefused(origin, sessionContext.ownKey(message))

@@ -41,8 +41,8 @@ public interface LocalRouter {
         return CompletableFuture.completedFuture(List.of());
     }
 
-    /** Of the key that this process keeps in its data folder as {@link #RESCUE_KEY_FILE}. */
-    String rescueKeyHash();
+    /** Whether this is the hash of the key that this process keeps in its data folder as {@link #RESCUE_KEY_FILE}, or kept just now. */
+    boolean isRescueKey(String hash);
 
     /** Why that file cannot be written, or empty. */
     default String rescueKeyTrouble() {

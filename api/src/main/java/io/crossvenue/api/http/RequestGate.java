@@ -200,7 +200,7 @@ final class RequestGate implements Handler<RoutingContext> {
 
         private boolean usesRescueKey() {
             return (operation.access() == Operation.Access.KEY_ISSUER || stops())
-                    && keyHash.equals(local.rescueKeyHash());
+                    && local.isRescueKey(keyHash);
         }
 
         private boolean stops() {
@@ -218,7 +218,7 @@ final class RequestGate implements Handler<RoutingContext> {
         }
 
         private Trader rescuer() {
-            if (!keyHash.equals(local.rescueKeyHash())) {
+            if (!local.isRescueKey(keyHash)) {
                 throw unconfirmed();
             }
             byRescuer = true;

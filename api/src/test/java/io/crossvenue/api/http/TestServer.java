@@ -178,8 +178,8 @@ final class TestServer implements LocalRouter, AutoCloseable {
     }
 
     @Override
-    public String rescueKeyHash() {
-        return Keys.hash(RESCUE_KEY);
+    public boolean isRescueKey(String hash) {
+        return Keys.hash(RESCUE_KEY).equals(hash);
     }
 
     @Override

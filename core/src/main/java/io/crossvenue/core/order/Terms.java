@@ -124,4 +124,9 @@ public record Terms(
     public long surplusMicros(int price, long tradeSize, long feeMicros) {
         return Sizes.valueMicros(side.cost(limit - price), tradeSize) - feeMicros;
     }
+
+    /** Whether these ask for more size than those, or allow a worse price. */
+    public boolean widerThan(Terms earlier) {
+        return size > earlier.size || side.cost(limit - earlier.limit) > 0;
+    }
 }

@@ -66,6 +66,20 @@ class OperatorsCloseTest {
     }
 
     @Test
+    void anOperatorCanNarrowATradersOwnOrderAndNotWidenIt() {
+        setKill(false);
+        routers.rest("bid");
+        OrderRef bid = new OrderRef.ByKey(key("bid"));
+
+        assertThat(List.of(new Amendment("more", 1_000_00, 0), new Amendment("dearer", 0, 7_000)))
+                .map(wider -> routers.refusal(routers.send(front -> front.amend(OPERATOR, bid, wider))))
+                .containsOnly(Refusal.Kind.NOT_ALLOWED);
+        assertThat(routers.ask(front -> front.amend(OPERATOR, bid, new Amendment("less", 50_00, 3_900)))
+                        .changed())
+                .isTrue();
+    }
+
+    @Test
     void onlyAnOperatorCanChangeIt() {
         close(routers.world.wallMicros());
 

@@ -81,8 +81,13 @@ final class OwnRouter implements LocalRouter, LocalRouter.FaultHooks {
     }
 
     @Override
-    public String rescueKeyHash() {
-        return rescueKey.hash();
+    public boolean isRescueKey(String hash) {
+        return rescueKey.hasHash(hash);
+    }
+
+    /** Returns what stops that. */
+    Runnable keepRenewingRescueKey() {
+        return rescueKey.keepRenewing();
     }
 
     @Override

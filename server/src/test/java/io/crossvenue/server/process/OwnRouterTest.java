@@ -2,6 +2,7 @@ package io.crossvenue.server.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossvenue.config.Keys;
 import io.crossvenue.config.RouterConfig;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -39,11 +40,11 @@ class OwnRouterTest {
                 """));
         Path saved = folder.resolve("data/rescue.key");
         OwnRouter unlucky = new OwnRouter(config, 0, null, null, List.of());
-        assertThat(unlucky.rescueKeyHash()).isNotEmpty();
         assertThat(unlucky.rescueKeyTrouble()).contains("rescue.key");
 
         Files.createDirectory(folder.resolve("data"));
         assertThat(unlucky.rescueKeyTrouble()).isEmpty();
+        assertThat(unlucky.isRescueKey(Keys.hash(Files.readString(saved).strip()))).isTrue();
         Files.delete(saved);
 
         new OwnRouter(config, 0, null, null, List.of());

@@ -61,11 +61,6 @@ public final class ReportedOrder {
         this.clOrdId = order.key().clientOrderId();
     }
 
-    /** Whether the later terms allow a fill that the earlier do not. */
-    public static boolean widens(Terms earlier, Terms later) {
-        return later.size() > earlier.size() || later.side().cost(later.limit() - earlier.limit()) > 0;
-    }
-
     public Order order() {
         return order;
     }
@@ -207,8 +202,8 @@ public final class ReportedOrder {
     /** No fill may seem to break the terms that it is reported under, so only wider terms that allow it go first. */
     private boolean goesBeforeFills(Terms next, long version) {
         return order.timeline().kept()
-                ? widens(terms, next) && allowsFills(next, at -> at == version)
-                : widens(terms, next) || (order.filled() <= next.size() && allowsFills(next, at -> at >= version));
+                ? next.widerThan(terms) && allowsFills(next, at -> at == version)
+                : next.widerThan(terms) || (order.filled() <= next.size() && allowsFills(next, at -> at >= version));
     }
 
     private boolean allowsFills(Terms next, LongPredicate versions) {
