@@ -9,12 +9,13 @@ from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
 from crossvenue import Client, OutcomeUnknown, StandingOrder
+from crossvenue.clock import ClusterClock
 from crossvenue.repeats import Repeater
 from crossvenue.routers import Routers
 
 
 def test_any_other_id_is_marked_as_a_possible_repeat(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(Routers, "decide", Mock(return_value=datetime.now(UTC)))
+    monkeypatch.setattr(ClusterClock, "decide", Mock(return_value=datetime.now(UTC)))
     marks = []
 
     async def answer(request: web.BaseRequest) -> web.Response:

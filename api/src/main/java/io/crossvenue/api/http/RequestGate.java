@@ -199,8 +199,7 @@ final class RequestGate implements Handler<RoutingContext> {
         }
 
         private boolean usesRescueKey() {
-            return (operation.access() == Operation.Access.KEY_ISSUER || stops())
-                    && local.isRescueKey(keyHash);
+            return (operation.access() == Operation.Access.KEY_ISSUER || stops()) && local.isRescueKey(keyHash);
         }
 
         private boolean stops() {

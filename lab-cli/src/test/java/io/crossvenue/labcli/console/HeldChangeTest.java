@@ -113,7 +113,8 @@ class HeldChangeTest extends ConsoleFixture {
                     return Response.json(status);
                 };
                 """);
-        Browser.eventually(() -> assertThat((Long) browser.run("return slowReadings")).isPositive());
+        Browser.eventually(
+                () -> assertThat((Long) browser.run("return slowReadings")).isPositive());
 
         browser.click("#cancel-all");
         browser.click(CONFIRM);

@@ -44,7 +44,8 @@ class OwnRouterTest {
 
         Files.createDirectory(folder.resolve("data"));
         assertThat(unlucky.rescueKeyTrouble()).isEmpty();
-        assertThat(unlucky.isRescueKey(Keys.hash(Files.readString(saved).strip()))).isTrue();
+        assertThat(unlucky.isRescueKey(Keys.hash(Files.readString(saved).strip())))
+                .isTrue();
         Files.delete(saved);
 
         new OwnRouter(config, 0, null, null, List.of());
