@@ -102,7 +102,8 @@ class BookingLostFillsTest {
 
         assertThat(booked()).isEqualTo(RIGHT);
         assertThat(router.adjustments)
-                .allMatch(row -> row.path("account").asText().equals("lost"));
+                .allMatch(row -> row.path("account").asText().equals("lost"))
+                .allMatch(row -> row.path("tradedAt").asText().startsWith("2030-01-31T"));
     }
 
     @Test

@@ -12,7 +12,7 @@ import java.util.List;
 /** Adjustments to positions, as operators send and see them. */
 public final class AdjustmentJson {
     public static final List<String> FIELDS =
-            List.of("id", "trader", "contract", "venue", "size", "price", "fee", "note", "carried", "account");
+            List.of("id", "trader", "contract", "venue", "size", "price", "fee", "note", "carried", "account", "tradedAt");
 
     private AdjustmentJson() {}
 
@@ -31,6 +31,7 @@ public final class AdjustmentJson {
                         0,
                         body.has("carried") && body.flag("carried"),
                         body.has("account") ? account(body.text("account")) : "")
+                .tradedAt(body.has("tradedAt") ? body.time("tradedAt") : 0)
                 .checked();
         Refusal.require(
                 Math.abs(adjustment.feeMicros()) <= Sizes.valueMicros(Dollars.ONE, Math.abs(adjustment.size())),
@@ -58,6 +59,9 @@ public final class AdjustmentJson {
                 .money("fee", adjustment.feeMicros())
                 .text("note", adjustment.note())
                 .textIfAny("account", adjustment.account());
+        if (adjustment.tradedMicros() != 0) {
+            out.time("tradedAt", adjustment.tradedMicros());
+        }
         if (adjustment.carried()) {
             out.flag("carried", true);
         }

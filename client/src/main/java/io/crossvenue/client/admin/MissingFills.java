@@ -231,7 +231,7 @@ final class MissingFills implements Reconciliation.Mismatches {
             api.callAsOfNow(
                     "POST",
                     OperatorCommand.admin("adjustments"),
-                    wanted(pair).put("trader", trader).put("account", account));
+                    wanted(pair).put("trader", trader).put("account", account).put("tradedAt", Words.time(pair.any().atMicros())));
             booked++;
         }
     }

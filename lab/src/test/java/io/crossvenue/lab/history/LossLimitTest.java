@@ -628,6 +628,25 @@ class LossLimitTest {
     }
 
     @Test
+    void norIfTheRoutersReturnJustAsItBegins() {
+        String held = holdOnShard(1);
+        startADayInAMinute();
+        routers.runFor(2_000);
+        routers.nodes.forEach(node -> node.host.kill());
+        quote(held, "0.43", "0.45");
+        routers.nodes.forEach(node -> routers.world.partition(node.machine, routers.world.machine("alder")));
+        routers.runFor(60_000 - routers.world.wallMicros() / 1_000 % 60_000);
+        routers.nodes.forEach(Node::start);
+        routers.runFor(8_000);
+        routers.world.healAll();
+        routers.runFor(15_000);
+        assertThat(isBreached()).isFalse();
+
+        lose(contractOn(0), 501);
+        assertThat(ann().loss().breachMicros()).isEqualTo(501_000_000);
+    }
+
+    @Test
     void aLimitThatWasRaisedIsNotBreachedByARestart() {
         String held = holdOnShard(1);
         change(new DeskChange.SetLimits(

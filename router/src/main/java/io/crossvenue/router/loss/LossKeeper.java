@@ -40,7 +40,7 @@ public final class LossKeeper {
     private static final long IDLE_NS = 10_000 * Time.MILLIS;
     /** Routers ask at the same moment of each second, and share a pass. */
     private static final long SHARED_NS = 250 * Time.MILLIS;
-    /** A day that is opened later than this takes no mark from before then. */
+    /** A day that is opened later than this, or by a new leader, takes no mark from before then. */
     private static final long LATE_MICROS = 5 * SECOND_MICROS;
     /** Such a day waits so long into the term, so that most contracts have a sure price. */
     private static final long FEEDS_NS = 2_000 * Time.MILLIS;
@@ -51,6 +51,7 @@ public final class LossKeeper {
     private final LeaderTerm term;
     private final Executor worker;
     private final long startNs;
+    private final long startMicros;
     private final List<Caller> waiting = new ArrayList<>();
     /** As of the last pass. */
     private Desk counted = Desk.EMPTY;
@@ -65,6 +66,7 @@ public final class LossKeeper {
         this.term = term;
         this.worker = worker;
         startNs = term.nowNs();
+        startMicros = term.wallMicros();
         passedNs = startNs;
     }
 
@@ -118,7 +120,7 @@ public final class LossKeeper {
                     .whyUnknown("the leader of shard " + ledger.ids().shard()));
             return;
         }
-        boolean late = day > book.dayMicros && term.wallMicros() - day > LATE_MICROS;
+        boolean late = day > book.dayMicros && (term.wallMicros() - day > LATE_MICROS || day - startMicros < FEEDS_NS / 1_000);
         boolean idle = term.nowNs() - passedNs >= IDLE_NS;
         boolean counts = !waiting.isEmpty()
                 || day > book.dayMicros

@@ -161,11 +161,12 @@ public final class LossWatch {
         }
         Map<String, Long> sums = new HashMap<>();
         for (Reading reading : readings.all().values()) {
+            boolean isFresh = fresh.stream().anyMatch(each -> each.atMicros() <= reading.atMicros());
             reading.micros().forEach((name, micros) -> {
                 Trader trader = now.trader(name);
                 if (trader != null
                         && reading.dayMicros() == day.getAsLong()
-                        && reading.atMicros() > trader.lossCount().liftedAtMicros()) {
+                        && (isFresh || reading.atMicros() > trader.lossCount().liftedAtMicros())) {
                     sums.merge(name, micros, Long::sum);
                 }
             });

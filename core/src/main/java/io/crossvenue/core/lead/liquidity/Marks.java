@@ -33,7 +33,7 @@ public record Marks(Ledger ledger, Liquidity liquidity) {
             return new Mark(contract, (bid + offer) / 2, true);
         } else if (was == Valuation.NO_MARK) {
             return sure ? new Mark(contract, bid + offer, true) : null;
-        } else if (!sure && !current) {
+        } else if (!current && bid + offer == 0) {
             return new Mark(contract, was, false);
         }
         return new Mark(contract, Math.min(Math.max(was, bid), offer == 0 ? Long.MAX_VALUE : offer), true);
