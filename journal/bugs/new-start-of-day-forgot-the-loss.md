@@ -10,4 +10,4 @@
 
 **Cost.** That one day can last up to 48 hours.
 
-**Tests.** `LossLimitTest.aNewStartOfTheDayForgetsNoLoss` and `TradingDayTest`.
+**Tests.** `LossLimitTest.aNewStartOfTheDayForgetsNoLoss` and `TradingDaysTest`.

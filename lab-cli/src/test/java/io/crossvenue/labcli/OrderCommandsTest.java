@@ -69,7 +69,8 @@ class OrderCommandsTest {
                 .contains("17:00", "America/New_York");
         assertThat(terminal.refused("admin limits --zone Mars")).contains("name of a time zone");
         terminal.ok("admin trader lossless --role broker");
-        assertThat(terminal.refused("admin limits --trader lossless --daily-loss 5")).contains("does not apply to a broker");
+        assertThat(terminal.refused("admin limits --trader lossless --daily-loss 5"))
+                .contains("does not apply to a broker");
         terminal.ok("admin limits --trader T5 --daily-loss 50");
         CLUSTER.setBook("alder", "C3", "0.30 10000", "0.70 10000");
         terminal.await("book C3", "alder 0.70");

@@ -11,8 +11,8 @@ import java.util.List;
 
 /** Adjustments to positions, as operators send and see them. */
 public final class AdjustmentJson {
-    public static final List<String> FIELDS =
-            List.of("id", "trader", "contract", "venue", "size", "price", "fee", "note", "carried", "account", "tradedAt");
+    public static final List<String> FIELDS = List.of(
+            "id", "trader", "contract", "venue", "size", "price", "fee", "note", "carried", "account", "tradedAt");
 
     private AdjustmentJson() {}
 

@@ -2,6 +2,7 @@ package io.crossvenue.api.json;
 
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.TradingDay;
+import io.crossvenue.router.loss.TradingDays;
 import java.time.LocalTime;
 import java.time.ZoneId;
 import java.util.List;
@@ -25,7 +26,7 @@ public final class TradingDayJson {
         Refusal.require(
                 !body.has("zone") || ZoneId.getAvailableZoneIds().contains(zone),
                 "zone must be the name of a time zone, such as America/New_York or UTC");
-        return old.changedTo(minute, zone, nowMicros);
+        return TradingDays.changed(old, minute, zone, nowMicros);
     }
 
     static void write(JsonOut out, TradingDay day) {

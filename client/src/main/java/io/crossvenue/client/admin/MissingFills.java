@@ -231,7 +231,10 @@ final class MissingFills implements Reconciliation.Mismatches {
             api.callAsOfNow(
                     "POST",
                     OperatorCommand.admin("adjustments"),
-                    wanted(pair).put("trader", trader).put("account", account).put("tradedAt", Words.time(pair.any().atMicros())));
+                    wanted(pair)
+                            .put("trader", trader)
+                            .put("account", account)
+                            .put("tradedAt", Words.time(pair.any().atMicros())));
             booked++;
         }
     }

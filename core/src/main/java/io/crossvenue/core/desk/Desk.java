@@ -433,12 +433,6 @@ public final class Desk {
                 : trader.limits().orElse(limits).dailyLossMicros();
     }
 
-    /** See {@link TradingDay#startAt}. It is 0 on the desk's first day, before which there was no profit or loss. */
-    public long dayStartAt(long nowMicros) {
-        long startMicros = limits.day().startAt(nowMicros);
-        return startMicros <= history.foundedMicros() ? 0 : startMicros;
-    }
-
     public boolean isBroker(String trader) {
         Trader known = trader(trader);
         return known != null && known.broker();

@@ -29,6 +29,7 @@ import io.crossvenue.core.order.TimeInForce;
 import io.crossvenue.lab.history.Routers.Node;
 import io.crossvenue.router.RouterEvent;
 import io.crossvenue.router.front.Front;
+import io.crossvenue.router.loss.TradingDays;
 import io.crossvenue.venue.config.Faults;
 import io.crossvenue.venue.config.OtherOrders;
 import io.crossvenue.venue.config.VenueEvent;
@@ -282,8 +283,8 @@ class LossLimitTest {
         routers.runFor(61_000);
         lose("C0", 400);
         long nowMicros = routers.world.wallMicros();
-        TradingDay later =
-                TradingDay.MIDNIGHT_UTC.changedTo((int) (nowMicros / 60_000_000 % (24 * 60)), "UTC", nowMicros);
+        TradingDay later = TradingDays.changed(
+                TradingDay.MIDNIGHT_UTC, (int) (nowMicros / 60_000_000 % (24 * 60)), "UTC", nowMicros);
 
         change(new DeskChange.SetLimits("", Limits.DEFAULT.with(later)));
         routers.runFor(2_000);

@@ -113,14 +113,14 @@ public final class LossKeeper {
         }
         long day;
         try {
-            day = desk.dayStartAt(term.wallMicros());
+            day = TradingDays.start(desk, term.wallMicros());
         } catch (DateTimeException unknownZone) {
-            alert(desk.limits()
-                    .day()
-                    .whyUnknown("the leader of shard " + ledger.ids().shard()));
+            alert(TradingDays.whyUnknown(
+                    desk, "the leader of shard " + ledger.ids().shard()));
             return;
         }
-        boolean late = day > book.dayMicros && (term.wallMicros() - day > LATE_MICROS || day - startMicros < FEEDS_NS / 1_000);
+        boolean late =
+                day > book.dayMicros && (term.wallMicros() - day > LATE_MICROS || day - startMicros < FEEDS_NS / 1_000);
         boolean idle = term.nowNs() - passedNs >= IDLE_NS;
         boolean counts = !waiting.isEmpty()
                 || day > book.dayMicros

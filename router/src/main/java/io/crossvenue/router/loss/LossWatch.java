@@ -193,14 +193,14 @@ public final class LossWatch {
     private OptionalLong dayOf(Desk now, long nowMicros) {
         TradingDay day = now.limits().day();
         try {
-            long startMicros = now.dayStartAt(nowMicros);
-            return startMicros == now.dayStartAt(nowMicros + SECOND_MICROS)
+            long startMicros = TradingDays.start(now, nowMicros);
+            return startMicros == TradingDays.start(now, nowMicros + SECOND_MICROS)
                     ? OptionalLong.of(startMicros)
                     : OptionalLong.empty();
         } catch (DateTimeException lacking) {
             if (!unknownZone.equals(day.zone())) {
                 unknownZone = day.zone();
-                LOG.error("ALERT: {}", day.whyUnknown("this router"));
+                LOG.error("ALERT: {}", TradingDays.whyUnknown(now, "this router"));
             }
             return OptionalLong.empty();
         }
