@@ -153,8 +153,14 @@ final class ClientConnection implements SessionApplication {
     }
 
     private void leaveCutOffRouter() {
-        connections.logonFailedForTheCluster();
-        session.end(CutOff.WHY);
+        List<Integer> lost = front.shardsOutOfReach();
+        if (front.anyLeaderInReach() && !lost.isEmpty()) {
+            connections.turnAway();
+            session.end(CutOff.why(lost));
+        } else {
+            connections.logonFailedForTheCluster();
+            session.end(CutOff.WHY);
+        }
     }
 
     @Override

@@ -59,6 +59,13 @@ final class FixConnections implements CutOff.Listener {
         }
     }
 
+    /** Shuts the port for a moment, so that an engine which is logged out goes on to its next address. */
+    void turnAway() {
+        if (port != null) {
+            port.turnAway();
+        }
+    }
+
     @Override
     public void fromAll() {
         logonFailedForTheCluster();
@@ -101,8 +108,8 @@ final class FixConnections implements CutOff.Listener {
     }
 
     private void sendAway(List<Integer> shards) {
-        if (port != null && !clients.isEmpty()) {
-            port.turnAway();
+        if (!clients.isEmpty()) {
+            turnAway();
             empty(CutOff.why(shards));
         }
     }

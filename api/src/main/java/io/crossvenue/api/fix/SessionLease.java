@@ -29,6 +29,7 @@ final class SessionLease {
     private long renewedAsOfMicros;
     private boolean resting;
     private boolean owed;
+    private boolean inquiring;
 
     SessionLease(SessionTasks tasks, Front front, ReadClock.Line line, Lease lease, Runnable leaveRouter) {
         this.line = line;
@@ -108,15 +109,37 @@ final class SessionLease {
             tasks.session().end(refusal.detail() + "; log on again");
         } else if (mayLapseElsewhere()) {
             leaveRouter.run();
-        } else if (tasks.loop().nowNs() - heardNs < ttlNs() / 2) {
-            renewSoon();
+        } else {
+            leaveIfAnotherRouterIsBetter();
+            if (tasks.loop().nowNs() - heardNs < ttlNs() / 2) {
+                renewSoon();
+            }
         }
+    }
+
+    /** A router that has lost only some shards keeps its engines, unless another could renew the lease there. */
+    @SuppressWarnings("FutureReturnValueIgnored")
+    private void leaveIfAnotherRouterIsBetter() {
+        if (inquiring || front.shardsOutOfReach().isEmpty()) {
+            return;
+        }
+        inquiring = true;
+        front.anotherRouterIsBetter()
+                .thenAccept(better -> tasks.run(() -> {
+                    inquiring = false;
+                    if (better && runsOutOfReach()) {
+                        leaveRouter.run();
+                    }
+                }));
     }
 
     /** Leaders that this router cannot reach go on counting, and the engine needs the rest of the lease to log on elsewhere. */
     private boolean mayLapseElsewhere() {
+        return !front.anyLeaderInReach() && runsOutOfReach();
+    }
+
+    private boolean runsOutOfReach() {
         return tasks.loop().nowNs() - renewedNs >= ttlNs() / 3
-                && !front.anyLeaderInReach()
                 && !front.shardsOutOfReach().isEmpty();
     }
 

@@ -177,6 +177,20 @@ class BotSessionTest {
         assertThat(plain.closed).isFalse();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void soDoesOneThatHasLostAShardIfAnotherRouterHasIt(boolean anotherHasIt) {
+        RawTrader leased = logOnWithLease();
+        cluster.down = true;
+        cluster.outOfReach = List.of(1);
+        cluster.anotherRouterIsBetter = anotherHasIt;
+
+        heartbeat(leased, 4);
+
+        assertThat(leased.heard(35, 58))
+                .isEqualTo(anotherHasIt ? List.of("35=5 58=" + CutOff.why(List.of(1))) : List.of());
+    }
+
     @Test
     void anElectionSendsNoEngineAway() {
         RawTrader leased = logOnWithLease();

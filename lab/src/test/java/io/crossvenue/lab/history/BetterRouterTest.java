@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -15,6 +16,21 @@ import org.junit.jupiter.params.provider.ValueSource;
 class BetterRouterTest {
     private final Routers routers = Routers.spread(1, 2, 5);
     private final Routers.Node asker = routers.nodes.get(0);
+
+    @Test
+    void oneCutLinkToALeaderLosesItsShardThoughAMajorityIsInReach() {
+        Routers three = Routers.trading(1);
+        Routers.Node cut = three.follower();
+        three.world.partition(cut.machine, three.leader().machine);
+        three.runFor(5_000);
+
+        assertThat(three.<List<Integer>>result(
+                        cut.send(front -> CompletableFuture.completedFuture(front.shardsOutOfReach()))))
+                .containsExactly(0);
+        assertThat(Stream.generate(() -> three.result(cut.send(Front::anotherRouterIsBetter)))
+                        .limit(5))
+                .contains(true);
+    }
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})

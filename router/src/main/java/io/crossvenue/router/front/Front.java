@@ -344,7 +344,7 @@ public interface Front {
         return true;
     }
 
-    /** The shards that may be trading unheard: neither a leader nor a majority of their replicas is in reach. */
+    /** The shards that may be trading without this router: no leader is in reach, and either no majority is, or a replica follows one. */
     List<Integer> shardsOutOfReach();
 
     /**
