@@ -17,7 +17,8 @@ final class ContractCommands {
 
     @Command(
             name = "confirm",
-            description = "Say that a listing is right although its prices cross another's, so that orders use it.")
+            description =
+                    "Say that a listing is right, although it is crossed or was added near 0.50, so that orders use it.")
     static final class Confirm extends OperatorCommand {
         @Parameters(index = "0", paramLabel = "CONTRACT", description = "Its name.")
         String contract;

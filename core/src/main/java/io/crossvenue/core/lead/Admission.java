@@ -133,7 +133,7 @@ final class Admission {
             throw new Refusal(
                     RefusalCode.NOT_LISTED,
                     "the listings of " + key.contract()
-                            + " have stayed crossed; an operator must correct or confirm them");
+                            + " have stayed crossed, or were added near 0.50; an operator must correct or confirm them");
         }
     }
 

@@ -92,17 +92,37 @@ final class ContractWatch {
     }
 
     /**
-     * Logs which listings were trusted before others joined them, or they would all seem to have come together. Call it
-     * once the change has been proposed, and before the books follow it.
+     * Logs which listings were trusted before others joined them, or they would all seem to have come together, and bars
+     * those that join near 0.50. Call it once the change has been proposed, and before the books follow it.
      */
     void rememberOlderListings() {
+        if (relisted.isEmpty()) {
+            return;
+        }
+        List<String> unproven = new ArrayList<>();
         for (String contract : relisted) {
-            ListingCheck news = liquidity.crossed.news(contract, false, List.of());
+            liquidity.books(contract).forEach(liquidity.crossed::barred); // It trusts those that agree.
+            List<ListingCheck.Pair> joining = liquidity.crossed.joining(contract);
+            ListingCheck news = liquidity.crossed.news(contract, false, joining);
             if (news != null) {
                 proposals.propose(new ShardCommand.RememberListingChecks(List.of(news)));
             }
+            if (!joining.isEmpty()) {
+                unproven.add(contract);
+            }
         }
         relisted.clear();
+        if (!unproven.isEmpty()) {
+            proposals.propose(new ShardCommand.Alert("router", unprovenAlert(unproven)));
+        }
+    }
+
+    private static String unprovenAlert(List<String> contracts) {
+        String named = contracts.stream().limit(NAMED_MAX).collect(Collectors.joining(", "));
+        return "a listing was added to " + named
+                + (contracts.size() > NAMED_MAX ? " and " + (contracts.size() - NAMED_MAX) + " more contracts" : "")
+                + " near 0.50, where opposite outcomes look alike. Orders avoid it until the market has moved."
+                + " To use it now, check its outcome and run 'admin confirm CONTRACT VENUE'";
     }
 
     private void pass(boolean compares) {

@@ -10,6 +10,6 @@ import java.util.List;
  * @param crossed the pairs that were far apart, and stayed so
  */
 public record ListingCheck(String contract, List<Long> agreed, List<Pair> crossed) {
-    /** A listing that is barred unless an operator has confirmed it, and one that it crossed. */
+    /** A listing that is barred unless an operator has confirmed it, and one that it crossed: itself, if it joined a market near 0.50. */
     public record Pair(long doubted, long other) {}
 }

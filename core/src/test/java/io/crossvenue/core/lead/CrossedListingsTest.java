@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CrossedListingsTest {
     private static final Terms BUY = new Terms(Side.BUY, Outcome.YES, 100_00, 8_300, TimeInForce.IOC, 0);
@@ -151,15 +152,15 @@ class CrossedListingsTest {
 
     @ParameterizedTest
     @CsvSource({
-        "6000, 6200, ,",
-        "6000, 6200, C.A, NO",
-        "6000, 6200, C.B, YES",
-        "5800, 6000, C.A, NO",
-        "100, 9900, ,",
-        "100, 9900, C.B, YES"
+        "6000, 6200, , , B",
+        "6000, 6200, C.A, NO, B",
+        "6000, 6200, C.B, YES, B",
+        "5800, 6000, C.A, NO, A B", // The new listing on A joins a market near 0.50.
+        "100, 9900, , , B",
+        "100, 9900, C.B, YES, B"
     })
     void aChangeOfAnotherListingThatDoesNotExplainTheCrossingLiftsNoBar(
-            int bid, int ask, String symbol, Outcome outcome) {
+            int bid, int ask, String symbol, Outcome outcome, String barred) {
         crossBesideAThird(bid, ask);
 
         save(new Contract(
@@ -167,7 +168,7 @@ class CrossedListingsTest {
                 "",
                 symbol == null ? List.of(ON_B, ON_D) : List.of(new Listing("A", symbol, outcome), ON_B, ON_D)));
 
-        assertThat(unused()).containsExactly("B");
+        assertThat(String.join(" ", unused())).isEqualTo(barred);
     }
 
     @Test
@@ -292,6 +293,56 @@ class CrossedListingsTest {
         shard.waitMillis(2_500);
 
         assertThat(restedOn.cancels).isNotEmpty();
+    }
+
+    @Test
+    void oneThatJoinsAMarketNearAHalfIsUnusedUntilItIsConfirmed() {
+        addBNearHalf();
+        shard.waitMillis(7_000);
+        shard.newLeader();
+
+        assertThat(quotedVenues()).containsExactly("A");
+        assertThat(unused()).containsExactly("B");
+        assertThat(shard.ledger.alerts())
+                .singleElement()
+                .extracting(Note::text)
+                .asString()
+                .contains("added to C near 0.50", "admin confirm");
+
+        save(shard.ledger.desk().contract("C").confirming(ON_B));
+        assertThat(quotedVenues()).containsExactly("B");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"6100, B", "3700, A"})
+    void orUntilItHasMovedWithThatMarket(int bidOnB, String cheapestInUse) {
+        addBNearHalf();
+
+        requote(shard.a, 6_200, 6_400);
+        requote(shard.b, bidOnB, bidOnB + 200);
+        assertThat(quotedVenues()).containsExactly("A");
+        shard.waitMillis(2_500);
+
+        assertThat(quotedVenues()).containsExactly(cheapestInUse);
+    }
+
+    @Test
+    @ExpectedToFail("no price tells which of two first listings near 0.50 is for the opposite outcome")
+    void norIsOneThatCameTogetherWithAnotherNearAHalf() {
+        quote(shard.a, 5_400, 5_600);
+        quote(shard.b, 4_400, 4_600);
+
+        assertThat(quotedVenues()).doesNotContain("B");
+    }
+
+    /** A trades alone, at 0.55. Then B is listed, and shows the opposite outcome's prices. */
+    private void addBNearHalf() {
+        save(new Contract("C", "", List.of(ON_A)));
+        shard.market.feed("B").broke();
+        quote(shard.a, 5_400, 5_600);
+        save(new Contract("C", "", List.of(ON_A, ON_B)));
+        requote(shard.b, 4_400, 4_600);
+        assertThat(quotedVenues()).containsExactly("A");
     }
 
     /** A trades alone, at 0.80. Then B is listed, with a book that is still empty. */

@@ -279,6 +279,18 @@ class OneMarketTest {
     }
 
     @Test
+    void aHaltOfWhichOnlyARefusalTellsTakesNoBookOutOfTheMarket() {
+        bid(a, 5_000, 100);
+        bid(b, 4_000, 100);
+        long stop = shard.submit(stop(3_000));
+
+        takeOnA();
+        refuseAsHalted();
+
+        assertWaits(stop);
+    }
+
+    @Test
     void slicesGoOnAsSoonAsTheFeedSaysThatAHaltHasEnded() {
         OrderOptions sliced = OrderOptions.NONE.with(ExtraTerms.NONE.withSliceMillis(1_000));
         long expiry = shard.time.wallMicros() + 10_000_000;
@@ -350,20 +362,27 @@ class OneMarketTest {
 
     /** A rejects a child that left before its feed told of the halt. */
     private void haltBriefly(boolean refusalComesLate) {
-        a.asks(6_000, 100);
-        shard.submit(TestOrders.on("A", new Terms(Side.BUY, Outcome.YES, 1_00, 6_000, TimeInForce.IOC, 0)));
-        Runnable refuse = () -> a.says(new VenueReport.Found(
-                a.child().childId(), a.now(), 0, a.now(), ChildState.REJECTED, 0, List.of(), Trouble.HALTED, "halted"));
+        takeOnA();
         shard.market.feed("A").halt(true);
         if (!refusalComesLate) {
-            refuse.run();
+            refuseAsHalted();
         }
         runFeeds(50);
         shard.market.feed("A").halt(false);
         if (refusalComesLate) {
-            refuse.run();
+            refuseAsHalted();
         }
         runFeeds(300);
+    }
+
+    private void takeOnA() {
+        a.asks(6_000, 100);
+        shard.submit(TestOrders.on("A", new Terms(Side.BUY, Outcome.YES, 1_00, 6_000, TimeInForce.IOC, 0)));
+    }
+
+    private void refuseAsHalted() {
+        a.says(new VenueReport.Found(
+                a.child().childId(), a.now(), 0, a.now(), ChildState.REJECTED, 0, List.of(), Trouble.HALTED, "halted"));
     }
 
     private long colleagueBids(int price) {
