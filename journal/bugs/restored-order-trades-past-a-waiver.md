@@ -19,4 +19,4 @@ That made another bug worse, so it is fixed too. A venue that retired, or could 
 
 **Cost.** After a plain waiver, earlier orders neither move nor trigger until the venue is back. Their resting children stay.
 
-**Tests.** `RestoredOrdersTest.aStopThatMayHaveTradedAtAWaivedVenueTradesNowhere`.
+**Tests.** `RestoredOrdersTest.aStopThatMayHaveTradedAtAWaivedVenueTradesNowhere` and `RetiredVenueTest.oneThatWasWaivedWithNothingRestoredLeavesNoDoubt`.

@@ -344,11 +344,16 @@ class HttpApiTest {
                         .path("detail")
                         .asText())
                 .contains("expireAt");
-        assertThat(api.call(400, key, "listOrders", "", "cursor=1.2.3")
+        String tooManyShards = "1.2.3.4.5.6.7.8.9.10.11";
+        assertThat(api.call(409, key, "listOrders", "", "cursor=1.2.3")
+                        .path("detail")
+                        .asText())
+                .contains("a restore that forgot shard 2");
+        assertThat(api.call(400, key, "listOrders", "", "cursor=" + tooManyShards)
                         .path("detail")
                         .asText())
                 .contains("cursor");
-        assertThat(terminal.refused("watch --cursor 1.2.3")).contains("cursor");
+        assertThat(terminal.refused("watch --cursor " + tooManyShards)).contains("cursor");
         assertThat(api.call(200, key, "listOrders", "").path("orders")).isEmpty();
     }
 

@@ -6,6 +6,7 @@ import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.desk.Payout;
+import io.crossvenue.core.history.IntactStarts;
 import io.crossvenue.core.lead.ShardHealth;
 import io.crossvenue.core.order.Listing;
 import io.crossvenue.core.order.Outcome;
@@ -45,9 +46,7 @@ class RetiredVenueTest {
         retire();
         routers.nodes.forEach(node -> routers.world.partition(node.machine, routers.world.machine("birch")));
 
-        routers.nodes.forEach(node -> node.machine.powerOff());
-        routers.nodes.forEach(Routers.Node::start);
-        routers.awaitReady();
+        cutThePower();
         routers.addShard(false);
         routers.runFor(20_000);
 
@@ -58,6 +57,26 @@ class RetiredVenueTest {
             assertThat(health.alerts()).noneMatch(alert -> alert.text().contains("birch"));
             assertThat(health.kills()).isEmpty();
         }
+    }
+
+    @Test
+    void oneThatWasWaivedWithNothingRestoredLeavesNoDoubt() {
+        routers.nodes.forEach(node -> routers.world.partition(node.machine, routers.world.machine("birch")));
+        cutThePower();
+        routers.ask(front -> front.waive("ops", "birch", IntactStarts.LAST, front.now()));
+        routers.runFor(3_000);
+        retire();
+        routers.runFor(3_000);
+
+        cutThePower();
+
+        assertThat(routers.trade("undated", 7).status()).isEqualTo(Status.FILLED);
+    }
+
+    private void cutThePower() {
+        routers.nodes.forEach(node -> node.machine.powerOff());
+        routers.nodes.forEach(Routers.Node::start);
+        routers.awaitReady();
     }
 
     @Test
