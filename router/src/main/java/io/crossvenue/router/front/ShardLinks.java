@@ -266,7 +266,9 @@ final class ShardLinks {
                 return;
             }
             LinkedReplica from = Objects.requireNonNull(replica);
-            if ((from.holdsNothing() && !from.ahead(desk)) || listener.keyWasChecked(notice)) {
+            if (notice instanceof Notice.RoleAgain again) {
+                announced(again.after(from.role()));
+            } else if ((from.holdsNothing() && !from.ahead(desk)) || listener.keyWasChecked(notice)) {
                 listener.heard(notice);
             } else {
                 from.hold(notice);
