@@ -81,7 +81,7 @@ public final class LossWatch {
     public void deskHeard(Desk newer) {
         if (newer.limits().dailyLossMicros() != 0
                 || newer.tradersChangedSince(desk).stream().anyMatch(trader -> newer.dailyLossOf(trader) != 0)) {
-            front.get(); // So that it has linked by the first check.
+            var unused = front.get(); // So that it has linked by the first check.
         }
         desk = newer;
     }
