@@ -29,6 +29,13 @@ public final class CancelAllBars {
     private final Map<String, OfTrader> byTrader = new TreeMap<>();
     private final Map<String, Long> forgottenThroughMicros = new TreeMap<>();
 
+    /** Which of their selections merged bars keep: none up to release 0.5.0, and only a few different ones up to 0.7.0. */
+    public enum Merging {
+        KEEPS_NONE,
+        KEEPS_FEW,
+        KEEPS_ALL
+    }
+
     /** None of a trader's cancel-alls that have had their time is dated later. It is stored. */
     public record Forgotten(String trader, long throughMicros) {}
 
@@ -47,8 +54,24 @@ public final class CancelAllBars {
         }
     }
 
-    /** One cancel-all. It is stored. */
-    public record Bar(OrderSelection orders, ChangeDate date, RequestName name) {
+    /**
+     * One cancel-all. It is stored.
+     *
+     * @param merged null unless it stands for many, and bars only what those selected
+     */
+    public record Bar(
+            OrderSelection orders,
+            ChangeDate date,
+            RequestName name,
+            @Nullable MergedSelections merged) {
+        public Bar(OrderSelection orders, ChangeDate date, RequestName name) {
+            this(orders, date, name, null);
+        }
+
+        private ChangeDate dateFor(OrderKey key, Terms terms) {
+            return merged == null ? date : ChangeDate.at(merged.latestFor(key, terms));
+        }
+
         private boolean mayKeepOut(OrderKey key, Terms terms) {
             return orders.covers(key, terms) && !isFollowedBy(terms.options().fix());
         }
@@ -77,18 +100,24 @@ public final class CancelAllBars {
         /** No bar is later. It spares most submits a search. */
         long latestMicros;
 
-        /** The oldest bars become one for each selection or, if that would save little, one on all the trader's orders. */
-        void fold(int count, boolean keepsSelections) {
+        /** The oldest bars become one for each selection or, if that would save little, one for them all. */
+        void fold(int count, Merging merging) {
             List<Bar> older = bars.subList(0, count);
             FoldedCancels fold = FoldedCancels.of(older);
             Map<OrderSelection, Long> latest = new LinkedHashMap<>();
             older.forEach(bar -> latest.merge(bar.orders, bar.date.latestMicros(), Math::max));
-            if (!keepsSelections || latest.size() > count / 2) {
+            boolean oneBar = merging == Merging.KEEPS_NONE
+                    || latest.size() > count / 2
+                    || older.stream().anyMatch(bar -> bar.merged != null);
+            MergedSelections merged =
+                    oneBar && merging == Merging.KEEPS_ALL ? MergedSelections.of(older, fold.throughMicros()) : null;
+            if (oneBar) {
                 latest.clear();
                 latest.put(OrderSelection.allOf(fold.trader()), fold.throughMicros());
             }
             older.clear();
-            latest.forEach((orders, micros) -> older.add(new Bar(orders, ChangeDate.at(micros), RequestName.NONE)));
+            latest.forEach(
+                    (orders, micros) -> older.add(new Bar(orders, ChangeDate.at(micros), RequestName.NONE, merged)));
             folds.add(fold);
             if (folds.size() > FOLDS_MAX) {
                 folds.remove(0);
@@ -108,6 +137,10 @@ public final class CancelAllBars {
                 throughMicros = Math.max(throughMicros, folds.get(dropped).throughMicros());
             }
             if (dropped > 0) {
+                bars.replaceAll(
+                        bar -> bar.merged == null || bar.merged.fingerprints().size() <= most
+                                ? bar
+                                : new Bar(bar.orders, bar.date, bar.name));
                 folds.set(0, new FoldedCancels(folds.get(0).trader(), throughMicros, List.of()));
                 folds.subList(1, dropped).clear();
             }
@@ -184,11 +217,10 @@ public final class CancelAllBars {
                         && date.latestMicros() <= own.folds.get(0).throughMicros());
     }
 
-    /** Up to release 0.5.0, merged bars never kept their selections. */
-    public void add(Bar bar, boolean keepsSelections) {
+    public void add(Bar bar, Merging merging) {
         OfTrader own = append(bar);
         if (own.bars.size() > BARS_MAX) {
-            own.fold(BARS_MAX / 2, keepsSelections);
+            own.fold(BARS_MAX / 2, merging);
         }
     }
 
@@ -203,7 +235,7 @@ public final class CancelAllBars {
             int share = Math.max(1, barsMax / 2 / byTrader.size());
             for (OfTrader own : byTrader.values()) {
                 while (own.bars.size() > share) {
-                    own.fold(own.bars.size() - share / 2, true);
+                    own.fold(own.bars.size() - share / 2, Merging.KEEPS_FEW);
                 }
             }
         }
@@ -223,7 +255,8 @@ public final class CancelAllBars {
         }
         return own.bars.stream()
                 .filter(bar -> bar.date.latestMicros() >= micros && bar.mayKeepOut(key, terms))
-                .map(Bar::date)
+                .map(bar -> bar.dateFor(key, terms))
+                .filter(date -> date.latestMicros() >= micros)
                 .toList();
     }
 

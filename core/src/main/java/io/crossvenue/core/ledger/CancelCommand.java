@@ -30,7 +30,14 @@ public sealed interface CancelCommand extends Command {
             if (ledger.cancels().cancelAlls().has(bar)) {
                 return raised;
             }
-            ledger.cancels().cancelAlls().add(bar, ledger.rules().atLeast(LedgerRules.FROM_0_6));
+            CancelAllBars.Merging earlier = ledger.rules().atLeast(LedgerRules.FROM_0_6)
+                    ? CancelAllBars.Merging.KEEPS_FEW
+                    : CancelAllBars.Merging.KEEPS_NONE;
+            ledger.cancels()
+                    .cancelAlls()
+                    .add(
+                            bar,
+                            ledger.rules().atLeast(LedgerRules.FROM_0_7_1) ? CancelAllBars.Merging.KEEPS_ALL : earlier);
             ledger.sweeper().cancel(cancel);
             return true;
         }

@@ -1,5 +1,7 @@
 package io.crossvenue.core.cancel;
 
+import static io.crossvenue.core.cancel.CancelAllBars.Merging.KEEPS_ALL;
+import static io.crossvenue.core.cancel.CancelAllBars.Merging.KEEPS_NONE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -55,7 +57,7 @@ class StandingCancelsTest {
                 .forEach(n -> bars.add(
                         new CancelAllBars.Bar(
                                 new OrderSelection("ann", "C" + n, null, "", ""), ChangeDate.at(n), RequestName.NONE),
-                        true));
+                        KEEPS_ALL));
 
         assertThat(bars.all()).hasSizeLessThanOrEqualTo(CancelAllBars.BARS_MAX);
         IntStream.rangeClosed(1, count)
@@ -69,7 +71,7 @@ class StandingCancelsTest {
     @Test
     void aSnapshotKnowsHowLateAForgottenCancelCanBeEvenFromBeforeAnUpgrade() {
         long upgradedMicros = CancelAllBars.KEPT_MICROS + 5;
-        cancels.cancelAlls().add(bar("ann", "C1", 9), false);
+        cancels.cancelAlls().add(bar("ann", "C1", 9), KEEPS_NONE);
         cancels.cancelAlls().beginNotingForgotten(true, upgradedMicros);
         assertThat(cancels.forgetOld(2 * upgradedMicros)).isTrue();
 
@@ -80,9 +82,31 @@ class StandingCancelsTest {
     }
 
     @Test
+    void aCancelForEachOfManyCustomersBarsOnlyThatOnesEarlierOrders() {
+        int count = 3 * CancelAllBars.BARS_MAX;
+        IntStream.rangeClosed(1, count)
+                .forEach(n -> cancels.cancelAlls()
+                        .add(
+                                new CancelAllBars.Bar(
+                                        new OrderSelection("ann", "", null, "u" + n, ""),
+                                        ChangeDate.at(n),
+                                        RequestName.NONE),
+                                KEEPS_ALL));
+        CancelAllBars bars = new StandingCancels(cancels.state()).cancelAlls();
+        OrderKey key = new OrderKey("ann", "C1", "o");
+
+        assertThat(bars.datesFrom(1, key, BUY.with(BUY.options().withAccount("other"))))
+                .isEmpty();
+        for (int n = 1; n <= count; n++) {
+            Terms own = BUY.with(BUY.options().withAccount("u" + n));
+            assertThat(bars.datesFrom(1, key, own)).containsExactly(ChangeDate.at(n));
+        }
+    }
+
+    @Test
     void anyNumberOfCancelsOfOneContractBarNoOther() {
         CancelAllBars bars = cancels.cancelAlls();
-        IntStream.rangeClosed(1, 3 * CancelAllBars.BARS_MAX).forEach(n -> bars.add(bar("ann", "C1", n), true));
+        IntStream.rangeClosed(1, 3 * CancelAllBars.BARS_MAX).forEach(n -> bars.add(bar("ann", "C1", n), KEEPS_ALL));
 
         assertThat(bars.datesFrom(1, new OrderKey("ann", "C2", "o"), BUY)).isEmpty();
     }
@@ -90,10 +114,10 @@ class StandingCancelsTest {
     @Test
     void manyTradersCancelAllsKeepWithinTheShardsBoundsAndCostAQuietTraderNothing() {
         CancelAllBars bars = cancels.cancelAlls();
-        bars.add(bar("quiet", "C1", 1), true);
+        bars.add(bar("quiet", "C1", 1), KEEPS_ALL);
         for (int n = 1; n <= 900; n++) {
             for (int trader = 0; trader < 20; trader++) {
-                bars.add(bar("t" + trader, "C" + n, n), true);
+                bars.add(bar("t" + trader, "C" + n, n), KEEPS_ALL);
             }
             bars.keepWithin(400, 3_000);
 
@@ -126,8 +150,8 @@ class StandingCancelsTest {
         ChangeDate first = new ChangeDate(1, 1, 7, 0);
         ChangeDate elsewhere = new ChangeDate(1, 1, 8, 0);
         IntConsumer cancel = n -> cancels.cancelAlls()
-                .add(new CancelAllBars.Bar(all, new ChangeDate(n, n, 9, n), RequestName.NONE), true);
-        cancels.cancelAlls().add(new CancelAllBars.Bar(all, first, new RequestName(5, false, null)), true);
+                .add(new CancelAllBars.Bar(all, new ChangeDate(n, n, 9, n), RequestName.NONE), KEEPS_ALL);
+        cancels.cancelAlls().add(new CancelAllBars.Bar(all, first, new RequestName(5, false, null)), KEEPS_ALL);
         IntStream.range(2, 3_000).forEach(cancel);
 
         CancelAllBars restored = new StandingCancels(cancels.state()).cancelAlls();
