@@ -58,7 +58,13 @@ final class ChildCancels {
     }
 
     void disconnected(List<ChildWatch> written) {
-        awaitContact = written.stream().anyMatch(ChildWatch::awaitsCancel);
+        awaitContact = written.stream().anyMatch(watch -> watch.awaitsCancel() || watch.awaitsCancelsEntry());
+    }
+
+    /** The child's cancel is logged only once there is a session. */
+    void awaitLogon(ChildWatch watch) {
+        awaitContact = true;
+        poller.awaitUnlessAsking(watch, Gateway.STUCK_NS);
     }
 
     /** The cancel goes again without waiting for a query, which the trips of a stall can put off for seconds. */
@@ -106,6 +112,7 @@ final class ChildCancels {
         watch.cancelSentNs = time.nowNs();
         watch.signs.cancelSent(poller.timing.venueMicros(watch.cancelSentNs));
         watch.cancelDeferred = false;
+        watch.requestsUnrefused++;
         poller.reservedCancels.release(watch);
         poller.health.sent();
         Objects.requireNonNull(poller.session()).cancel(watch.venueOrder);

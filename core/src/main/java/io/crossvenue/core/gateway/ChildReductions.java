@@ -44,6 +44,9 @@ public final class ChildReductions {
 
     void confirmed(ChildWatch watch, long size) {
         if (watch.reducingTo != 0 && listener.reduced(watch.order, watch.venueOrder.childId(), size)) {
+            if (size < watch.confirmedSize && watch.requestsUnrefused > 0) {
+                watch.requestsUnrefused--;
+            }
             watch.confirmedSize = size;
             watch.reducingTo = size <= watch.reducingTo ? 0 : watch.reducingTo;
         }
@@ -77,6 +80,7 @@ public final class ChildReductions {
             giveUp(watch, size);
         } else {
             poller.health.sent();
+            watch.requestsUnrefused++;
             session.reduce(watch.venueOrder, size);
             time.after(PATIENCE_NS + 2 * poller.timing.cautiousRoundTripNs(), () -> giveUp(watch, size));
         }

@@ -93,6 +93,11 @@ final class CancelsByHand {
         });
     }
 
+    /** The router had logged a cancel too, and it came second. */
+    void cancelledFirst(Order order, Child child) {
+        stop(order, child, "cancelled", BY_ANOTHER);
+    }
+
     void reduced(Order order, Child child) {
         stop(order, child, "made smaller", BY_ANOTHER);
     }

@@ -179,6 +179,53 @@ class CancelsByHandTest {
         assertThat(shard.ledger.history().loss()).contains("has reduced");
     }
 
+    @ParameterizedTest
+    @CsvSource({"refusal answer, 1", "answer refusal, 1", "refusal report, 1", "report refusal, 2"})
+    void aPersonWasFirstIfTheRoutersOwnCancelIsRefused(String news, int childrenSent) {
+        long order = recalled();
+
+        for (String each : news.split(" ", -1)) {
+            switch (each) {
+                case "refusal" -> refuseCancel(VenueReport.Trouble.NONE);
+                case "answer" -> reportCancel(0, 1);
+                default -> reportCancel(0, 0);
+            }
+            shard.commit();
+        }
+
+        assertThat(shard.order(order).stop()).isEqualTo(Stop.OPERATOR);
+        assertThat(shard.a.orders).hasSize(childrenSent);
+        assertThat(shard.ledger.history().loss()).isEmpty();
+    }
+
+    @Test
+    void aRefusalThatComesTwiceDoesNotCountAgainstTheRepeatedCancel() {
+        long order = recalled();
+        VenueReport refusal = refuseCancel(VenueReport.Trouble.RATE_LIMIT);
+        shard.waitMillis(1_000);
+        assertThat(shard.a.cancels).hasSize(2);
+
+        shard.a.says(refusal);
+        reportCancel(0, 0);
+
+        assertThat(shard.order(order).stop()).isNull();
+    }
+
+    private long recalled() {
+        long order = shard.restOnA();
+        shard.leader.gateway("A").cancel(shard.a.child().childId());
+        shard.commit();
+        assertThat(shard.a.cancels).hasSize(1);
+        return order;
+    }
+
+    private VenueReport refuseCancel(VenueReport.Trouble trouble) {
+        VenueReport refusal = new VenueReport.Unclear(
+                shard.a.orders.get(0).childId(), shard.a.now(), VenueReport.About.CANCEL, trouble);
+        shard.a.says(refusal);
+        return refusal;
+    }
+
     private void reduceTo40(long number, boolean onlyListed) {
         String childId = shard.a.child().childId();
         if (onlyListed) {

@@ -4,7 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.lead.ShardHealth;
+import io.crossvenue.core.order.Amendment;
+import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.core.order.Status;
+import io.crossvenue.core.order.Stop;
+import io.crossvenue.venue.config.Fault;
+import io.crossvenue.venue.config.Faults;
 import io.crossvenue.venue.config.VenueEvent;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -38,6 +43,61 @@ class CancelByHandTest {
         assertThat(health.lostHistory()).isEmpty();
         assertThat(health.alerts()).anyMatch(alert -> alert.text().contains("somebody other than the router"));
         assertThat(routers.trade("after", 100).filled()).isEqualTo(100_00);
+    }
+
+    /** An outage of a few seconds moves the lead, and a new leader cannot tell whether a logged cancel has left. */
+    @ParameterizedTest
+    @CsvSource({"ORDERED, 1", "DEADLINE, 1", "NONE, 1", "ORDERED, 8", "DEADLINE, 8"})
+    void theOrderEndsThoughTheRouterWantedTheChildBackDuringAnOutage(Finality finality, double outageSec) {
+        Routers routers = Routers.trading(1, finality);
+        routers.runFor(3_000);
+        routers.rest("resting");
+        routers.play(new VenueEvent.Cut(outageSec));
+        routers.runFor(200);
+        routers.play(new VenueEvent.CancelByHand(null));
+
+        amendThePrice(routers);
+
+        assertThat(routers.order("resting").stop()).isEqualTo(Stop.OPERATOR);
+        assertThat(routers.childrenAtVenue()).isOne();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void orThoughTheReportOfThatCancelIsLost(Finality finality) {
+        Routers routers = Routers.trading(1, finality);
+        routers.runFor(3_000);
+        routers.rest("resting");
+        routers.play(new VenueEvent.SetFaults(Faults.NONE.with(Fault.LOST_REPORT, 1), 0.05));
+        routers.play(new VenueEvent.CancelByHand(null));
+        routers.runFor(60);
+
+        amendThePrice(routers);
+
+        assertThat(routers.order("resting").stop()).isEqualTo(Stop.OPERATOR);
+        assertThat(routers.childrenAtVenue()).isOne();
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {1, 8})
+    void anOutageAloneOnlyDelaysAnAmendment(double outageSec) {
+        Routers routers = Routers.trading(1);
+        routers.runFor(3_000);
+        routers.rest("resting");
+        routers.play(new VenueEvent.Cut(outageSec));
+        routers.runFor(200);
+
+        amendThePrice(routers);
+
+        assertThat(routers.order("resting").stop()).isNull();
+        assertThat(routers.childrenAtVenue()).isEqualTo(2);
+        assertThat(routers.liveAtVenue()).isOne();
+    }
+
+    private static void amendThePrice(Routers routers) {
+        OrderRef order = new OrderRef.ByKey(Routers.key("resting"));
+        var unused = routers.send(front -> front.amend(Routers.ANN, order, new Amendment("lower", 0, 3_900)));
+        routers.runFor(15_000);
     }
 
     @ParameterizedTest
