@@ -29,14 +29,14 @@ Any other cancel is `unexplained`, and ends its order even if the log holds a ca
 | | End only the order if the log has a cancel of that child, or the leader's book shows the market closed, or paused within 30 s | Chosen. This guess picks between two outcomes in which the order ends. A pull or a restore that touched only such children goes unnoticed, much as before. |
 | A lost child's group | Trigger it at once | Rejected. The answer names no orders, so up to 20 others would end. |
 | | The adapter cancels them singly first | Not built. Those cancels would be outside the log and the message limit, so a leader that died among them would leave its successor a reason to stop the desk. A new session also does not know a group's young children. |
-| | The adapter reports the child as overdue. The gateway cancels the fence's children through the log, and then has the fence closed | Chosen. It waits until they have ended, or for 500 ms after their cancels have left. |
+| | The adapter reports the child as overdue. The gateway cancels the fence's children through the log, and then has the fence closed | Chosen. It waits until they have ended. At first it gave up 500 ms after their cancels had left, [which ended their orders](bugs/kalshi-fence-ends-other-orders.md). |
 
 ## What it costs
 
 - An order ends if its child's cancel gets no answer, or if its leader or session ends between that cancel and its report. So a failover ends the orders that were just then moving or being amended at Kalshi.
 - A reactivated market's orders end, unless the stream names the halt as the cause. Kalshi's documents do not say whether it does.
 - If the answer is lost, the child's end is booked about a second later. The first version waited the 5 s that any request gets. With two venues on Kalshi's protocol, seed 9 of 24 in the campaign then ended an expired order 3.9 s late.
-- A lost resting child is shut out a commit and a round trip later, and at worst half a second later. It costs up to 20 cancels, which is four orders' worth of tokens.
+- A lost resting child is shut out a commit and two round trips later. It costs up to 20 cancels, which is four orders' worth of tokens.
 - If both streams miss a close or a pause while a router is out of touch, the desk stops.
 
 How many orders a failover ends was measured in the simulator, with 60 resting orders, a venue whose delay has a median of 20 ms and a p99 of 60 ms, and the leader killed. The desk never stopped.

@@ -404,6 +404,31 @@ class KalshiFaultsTest {
         assertThat(kills(routers.leader())).isEmpty();
     }
 
+    @ParameterizedTest
+    @CsvSource({"halt, 0, 3", "halt, 700, 30", "stall, 0, 4", "stall, 0, 7", "stall, 0, 20"})
+    void aHaltOrAStallEndsNoOrderThatSharesAGroupWithAnUnansweredChild(String trouble, int afterMillis, double forSec) {
+        routers.runFor(10_000);
+        IntStream.range(0, 10).forEach(i -> routers.rest("o" + i));
+        if (trouble.equals("halt")) {
+            routers.play(new VenueEvent.SetFaults(Faults.NONE.with(Fault.LOST_ORDER, 1), 0.1));
+        } else {
+            routers.play(new VenueEvent.Stall(forSec));
+        }
+        routers.ask(front -> front.submit(Routers.key("last"), Routers.RESTING));
+        if (trouble.equals("halt")) {
+            routers.runFor(200 + afterMillis);
+            routers.play(new VenueEvent.Halt(forSec));
+        }
+        routers.runFor(45_000);
+
+        assertThat(IntStream.range(0, 10)).allMatch(i -> routers.order("o" + i).stop() == null);
+        assertThat(routers.order("last").stop()).isNull();
+        assertThat(routers.liveAtVenue()).isEqualTo(trouble.equals("halt") ? 10 : 11);
+        if (trouble.equals("halt")) {
+            assertThat(routers.venueRecord()).contains("groupTriggered");
+        }
+    }
+
     private void amendThePrice() {
         OrderRef order = new OrderRef.ByKey(Routers.key("resting"));
         var unused = routers.send(front -> front.amend(Routers.ANN, order, new Amendment("lower", 0, 3_900)));

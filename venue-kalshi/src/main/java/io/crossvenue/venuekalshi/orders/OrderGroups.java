@@ -10,6 +10,7 @@ import io.crossvenue.venuekalshi.link.RestPool;
 import io.crossvenue.venuekalshi.wire.KalshiJson;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
@@ -54,6 +55,9 @@ final class OrderGroups {
 
     /** The groups that Kalshi has shown to take no more orders, oldest first. */
     private final Set<String> triggered = new LinkedHashSet<>();
+
+    /** The groups whose lost child the router has been told of, until they are triggered. */
+    private final Set<String> beingEmptied = new HashSet<>();
 
     private boolean everRead;
 
@@ -195,12 +199,25 @@ final class OrderGroups {
         return fence != null && triggered.contains(fence.id);
     }
 
-    /** If the child could still enter its group, that gets no new children, and the task runs after this call. */
+    /**
+     * If the child could still enter its group, that gets no new children, and the task runs after this call. For a group of
+     * resting children it runs only once Kalshi has answered the request for the next group. Their cancels would otherwise go
+     * to a host that may have stalled, and a cancel whose answer is lost ends its order.
+     */
     void ifOpen(VenueOrder child, Runnable then) {
         Fence fence = Fence.of(child);
-        if (fence != null && !triggered.contains(fence.id)) {
+        if (fence == null || triggered.contains(fence.id)) {
+            return;
+        }
+        if (child.immediate() || beingEmptied.contains(fence.id)) {
             replace(fence.id);
             loop.execute(then);
+        } else {
+            stopUsing(fence.id);
+            create(new Kind(fence.exchange, true), () -> {
+                beingEmptied.add(fence.id);
+                then.run();
+            });
         }
     }
 
@@ -215,6 +232,7 @@ final class OrderGroups {
     }
 
     private void noteTriggered(String groupId) {
+        beingEmptied.remove(groupId);
         if (triggered.add(groupId) && triggered.size() > TRIGGERED_KEPT) {
             triggered.remove(triggered.iterator().next());
         }
@@ -222,12 +240,19 @@ final class OrderGroups {
     }
 
     private void replace(String groupId) {
+        Group group = stopUsing(groupId);
+        if (group != null) {
+            create(group.kind, () -> {});
+        }
+    }
+
+    private @Nullable Group stopUsing(String groupId) {
         Group group = inUse(groupId);
         if (group != null) {
             current.remove(group.kind);
             retire(group);
-            create(group.kind, () -> {});
         }
+        return group;
     }
 
     private @Nullable Group inUse(String groupId) {
@@ -237,6 +262,7 @@ final class OrderGroups {
                 .orElse(null);
     }
 
+    /** The task runs once Kalshi has made the group or refused it, and not at all if it was asked a moment ago. */
     private void create(Kind kind, Runnable then) {
         create(kind, 0, then);
     }
@@ -260,7 +286,9 @@ final class OrderGroups {
                     retire(replaced);
                 }
                 then.run();
-            } else if (failures < RETRIES && !isRefusal(answer)) {
+            } else if (isRefusal(answer)) {
+                then.run();
+            } else if (failures < RETRIES) {
                 loop.schedule(RETRY_NS << failures, () -> {
                     // A later request has its own retries.
                     if (!writes.isClosed() && !current.containsKey(kind) && nowNs.equals(askedNs.get(kind))) {
