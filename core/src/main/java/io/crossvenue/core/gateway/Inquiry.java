@@ -51,6 +51,15 @@ abstract class Inquiry extends WatchList.Link {
         return queryId >= firstQueryId && queryId <= lastQueryId;
     }
 
+    /**
+     * Whether an answer of this age holds for a time when the child may not have reached its venue. One from a store that lags
+     * can be older than the child.
+     */
+    final boolean predatesArrival(long answerAgeMicros, long wallMicros) {
+        long childsAgeThenMicros = wallMicros - venueOrder.madeMicros() - answerAgeMicros;
+        return childsAgeThenMicros < Math.min(answerAgeMicros, Gateway.STUCK_NS / 1_000);
+    }
+
     final boolean askedFirst(long queryId) {
         return queryId == firstQueryId;
     }

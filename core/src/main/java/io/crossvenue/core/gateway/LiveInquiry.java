@@ -30,6 +30,7 @@ public final class LiveInquiry extends SideInquiry {
     private final Supplier<@Nullable Child> held;
     private final Consumer<Obstacle> then;
     private final long deadlineNs;
+    private boolean answersTooOld;
 
     /** What stands in the way of a settlement. */
     public enum Obstacle {
@@ -39,7 +40,9 @@ public final class LiveInquiry extends SideInquiry {
         /** The venue is within reach and has not answered, and its last word was that the child is live. */
         LAST_SEEN_LIVE,
         /** The venue is within reach, and has had too little time to say anything of the child. */
-        TOO_SOON
+        TOO_SOON,
+        /** The venue's answers hold only for a time before the child could have reached it. */
+        ANSWERS_TOO_OLD
     }
 
     LiveInquiry(
@@ -100,10 +103,12 @@ public final class LiveInquiry extends SideInquiry {
     private void notFound(Child child, VenueReport.NotFound answer) {
         boolean live = lastSeenLive(child);
         long answerAgeMicros = poller.timing.venueMicros(time.nowNs()) - answer.asOfMicros();
-        if (answerAgeMicros <= time.wallMicros() - (live ? child.acknowledgedAtMicros() : child.createdAtMicros())) {
+        if (live) {
+            end(answerAgeMicros <= time.wallMicros() - child.acknowledgedAtMicros() ? Obstacle.NONE : Obstacle.LIVE);
+        } else if (predatesArrival(answerAgeMicros, time.wallMicros())) {
+            answersTooOld = true;
+        } else {
             end(Obstacle.NONE);
-        } else if (live) {
-            end(Obstacle.LIVE);
         }
     }
 
@@ -126,6 +131,9 @@ public final class LiveInquiry extends SideInquiry {
     private Obstacle unanswered(Child child) {
         if (lastSeenLive(child)) {
             return Obstacle.LAST_SEEN_LIVE;
+        }
+        if (answersTooOld) {
+            return Obstacle.ANSWERS_TOO_OLD;
         }
         boolean young = time.wallMicros() - child.createdAtMicros() < LATE_ACKNOWLEDGEMENT_MICROS;
         return child.state() == ChildState.PENDING && young ? Obstacle.TOO_SOON : Obstacle.NONE;

@@ -78,8 +78,8 @@ public sealed interface VenueReport {
     /**
      * An answer that the venue did not have the child.
      *
-     * @param fenced the venue had confirmed, before this query, that the child's fence is closed. That frees nothing, since
-     *     the answer may be older than the fence. An operator sees it.
+     * @param fenced the answer holds for a time after the venue had confirmed that the child's fence is closed. That frees
+     *     nothing, but an operator sees it.
      */
     record NotFound(String childId, long atMicros, long queryId, long asOfMicros, boolean fenced)
             implements VenueReport {

@@ -20,6 +20,7 @@ import io.crossvenue.venue.config.SettingsChange;
 import io.crossvenue.venue.config.VenueEvent;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -529,6 +530,71 @@ class KalshiFaultsTest {
 
         long until = routers.world.wallMicros() - 5_000_000;
         routers.ask(front -> front.checkHeard("", until));
+    }
+
+    @Test
+    void anAnswerThatIsOlderThanAChildNeitherShowsItLostNorLetsItBeSettled() {
+        routers.offerAt("0.40");
+        routers.play(new VenueEvent.SetSettings(SettingsChange.ofStatusLag(20_000), null));
+        routers.runFor(25_000);
+        routers.play(new VenueEvent.SetFaults(Faults.NONE.with(Fault.LOST_ACK, 1), 0.5));
+        routers.ask(front -> front.submit(Routers.key("filled"), Routers.buy(10)));
+        routers.runFor(8_000);
+        String child = routers.order("filled").children().get(0).id();
+
+        assertThat(lastAnswers()).containsExactly("none");
+        var settlement = routers.send(front -> front.settleByHand("", child, List.of(), "lost", false));
+        routers.runFor(30_000);
+
+        assertThat(settlement).isCompletedExceptionally();
+        assertThat(routers.order("filled").filled()).isEqualTo(10_00);
+    }
+
+    @Test
+    void aChildIsShutOutOnlyByAReadFromAfterItsGroupsTriggering() {
+        routers.play(new VenueEvent.SetSettings(SettingsChange.ofStatusLag(20_000), null));
+        routers.runFor(25_000);
+        routers.play(new VenueEvent.SetFaults(Faults.NONE.with(Fault.LOST_ORDER, 1), 0.5));
+        routers.ask(front -> front.submit(Routers.key("lost"), Routers.RESTING));
+
+        routers.runFor(22_500);
+        assertThat(routers.venueRecord()).contains("groupTriggered");
+        assertThat(lastAnswers()).doesNotContain("SHUT_OUT");
+
+        routers.runFor(15_000);
+        assertThat(lastAnswers()).containsExactly("SHUT_OUT");
+    }
+
+    private List<String> lastAnswers() {
+        return routers.ask(front -> front.health(0)).oldestUnknown().stream()
+                .map(child -> Objects.toString(child.lastAnswer(), "none"))
+                .toList();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 500, 1_000, 1_500})
+    void aStallOfItsReadsDoesNotQuarantineKalshi(int afterMillis) {
+        routers.runFor(10_000 + afterMillis);
+        routers.rest("resting");
+        routers.runFor(1_000);
+
+        for (int stalledMillis = 0; stalledMillis < 4_000; stalledMillis += 20) {
+            routers.play(new VenueEvent.SetSettings(SettingsChange.ofStatusLag(stalledMillis), null));
+            if (stalledMillis == 100) {
+                routers.play(new VenueEvent.SetFaults(Faults.NONE.with(Fault.LOST_REPORT, 1), 0.03));
+                PlainVenues.offer(routers.venue, "C0", "0.39", 20);
+            } else if (stalledMillis == 160) {
+                var unused = routers.send(front -> front.cancel(Routers.ANN, new OrderRef.ByKey(Routers.key("resting"))));
+            }
+            routers.runFor(20);
+        }
+        routers.play(new VenueEvent.SetSettings(SettingsChange.ofStatusLag(0), null));
+        routers.runFor(5_000);
+
+        assertThat(routers.order("resting").filled()).isEqualTo(20_00);
+        routers.offerAt("0.40");
+        routers.runFor(100);
+        assertThat(routers.trade("afterwards", 10).filled()).isEqualTo(10_00);
     }
 
     private static String withoutNewGroups(String answer) {

@@ -37,8 +37,12 @@ final class PlainVenues {
     }
 
     static void offer(Venue venue, String contract, String price) {
-        OtherOrders.Order plenty = new OtherOrders.Order(new BigDecimal(price), 1_000_000);
-        venue.loop().execute(() -> venue.setBook(contract, new OtherOrders(List.of(), List.of(plenty))));
+        offer(venue, contract, price, 1_000_000);
+    }
+
+    static void offer(Venue venue, String contract, String price, long size) {
+        OtherOrders.Order offer = new OtherOrders.Order(new BigDecimal(price), size);
+        venue.loop().execute(() -> venue.setBook(contract, new OtherOrders(List.of(), List.of(offer))));
     }
 
     static String recordOn(Host venueHost) {

@@ -61,7 +61,7 @@ final class AccountLists {
 
     /** A fill that the stream has missed is reported. If its order is not known here, that is read and listed instead. */
     void fills(String requestId, long sinceMicros, String cursor) {
-        reads.onceLagIsKnown(this::refused, () -> fills(new Page(requestId, reads.asOfMicros()), sinceMicros, cursor));
+        reads.onceDated(this::refused, () -> fills(new Page(requestId, reads.asOfMicros()), sinceMicros, cursor));
     }
 
     private void fills(Page page, long sinceMicros, String cursor) {

@@ -4,20 +4,29 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.crossvenue.venuekalshi.link.RestAnswer;
 import io.crossvenue.venuekalshi.link.RestPool;
 import io.crossvenue.venuekalshi.wire.KalshiJson;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 
-/** Reads from Kalshi's store of the account, which trails its engine by a time that the venue states only roughly. */
+/** Reads from Kalshi's store of the account, which trails its engine. A read does not say for what time it holds. */
 final class AccountReads {
     static final String ORDERS = "/portfolio/orders";
     static final String FILLS = "/portfolio/fills";
     static final int PAGE = 1_000;
 
+    /** So a session asks for the store's time at most twice a second on behalf of its queries. */
+    private static final long FRESH_MICROS = 500_000;
+
     final RestPool pool;
     private final LongSupplier venueMicros;
-    private long lagMicros;
-    private boolean lagKnown;
+    private long statedMicros;
+    private long statedAtMicros;
+    private List<Waiter> waiting = List.of();
+    private long waitingSinceMicros;
+
+    private record Waiter(Consumer<RestAnswer> failed, Runnable then) {}
 
     AccountReads(RestPool pool, LongSupplier venueMicros) {
         this.pool = pool;
@@ -37,29 +46,50 @@ final class AccountReads {
         return venueMicros.getAsLong();
     }
 
-    /** When a read that leaves now will have held, if the store trails as it last did. */
+    /** A read that leaves now holds for this time or a later one. The store can stall, so nothing is added for the time since it said so. */
     long asOfMicros() {
-        return nowMicros() - lagMicros;
+        return statedMicros;
     }
 
     /** Asks how far the store has come, which any later read has then reached too. */
     void askAsOf(Consumer<RestAnswer> failed, LongConsumer then) {
-        long askedMicros = nowMicros();
         get("/exchange/user_data_timestamp", "as_of_time", failed, body -> {
-            long asOfMicros = KalshiJson.time(body, "as_of_time");
-            lagMicros = Math.max(0, askedMicros - asOfMicros);
-            lagKnown = true;
-            then.accept(asOfMicros);
+            statedMicros = KalshiJson.time(body, "as_of_time");
+            statedAtMicros = nowMicros();
+            then.accept(statedMicros);
         });
     }
 
-    /** Until the store has said how far it trails, an old answer would pass for a fresh one, and a young child for a lost one. */
-    void onceLagIsKnown(Consumer<RestAnswer> failed, Runnable then) {
-        if (lagKnown) {
+    /** Runs the task once {@link #asOfMicros} is known. */
+    void onceDated(Consumer<RestAnswer> failed, Runnable then) {
+        if (statedAtMicros != 0) {
             then.run();
         } else {
-            askAsOf(failed, asOfMicros -> then.run());
+            onceFreshlyDated(failed, then);
         }
+    }
+
+    /** The same, with a time that the store has just stated. Callers share a request, but not one whose answer may be lost. */
+    void onceFreshlyDated(Consumer<RestAnswer> failed, Runnable then) {
+        if (nowMicros() - statedAtMicros < FRESH_MICROS) {
+            then.run();
+            return;
+        }
+        if (waiting.isEmpty() || nowMicros() - waitingSinceMicros >= FRESH_MICROS) {
+            List<Waiter> sharers = new ArrayList<>();
+            waiting = sharers;
+            waitingSinceMicros = nowMicros();
+            askAsOf(
+                    answer -> drain(sharers).forEach(waiter -> waiter.failed.accept(answer)),
+                    asOfMicros -> drain(sharers).forEach(waiter -> waiter.then.run()));
+        }
+        waiting.add(new Waiter(failed, then));
+    }
+
+    private static List<Waiter> drain(List<Waiter> waiters) {
+        List<Waiter> all = List.copyOf(waiters);
+        waiters.clear();
+        return all;
     }
 
     /** An answer without that field is a failure, so that it cannot pass for an empty list. */

@@ -77,7 +77,7 @@ public final class KalshiOrderSession implements OrderSession {
         reads = new AccountReads(new RestPool(account, account.reads()), stream::venueMicros);
         jitter = new SplittableRandom(name.hashCode() + account.loop().nowNs());
         children = new KnownChildren(name);
-        groups = new OrderGroups(account.loop(), name, writes, reads.pool);
+        groups = new OrderGroups(account.loop(), name, writes, reads.pool, stream::venueMicros);
         news = new OrderNews(account.loop(), children, groups);
         queries = new OrderQueries(reads, children, groups, news, router);
         lists = new AccountLists(reads, children, news, router);

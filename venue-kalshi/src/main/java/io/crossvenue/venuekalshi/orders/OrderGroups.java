@@ -11,11 +11,12 @@ import io.crossvenue.venuekalshi.wire.KalshiJson;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,12 +50,13 @@ final class OrderGroups {
     private final Loop loop;
     private final RestPool writes;
     private final RestPool reads;
+    private final LongSupplier venueMicros;
     private final long contractsLimit;
     private final Map<Kind, Group> current = new HashMap<>();
     private final Map<Kind, Long> askedNs = new HashMap<>();
 
-    /** The groups that Kalshi has shown to take no more orders, oldest first. */
-    private final Set<String> triggered = new LinkedHashSet<>();
+    /** The groups that Kalshi has shown to take no more orders, oldest first, each with when it did so on its own clock. */
+    private final Map<String, Long> triggered = new LinkedHashMap<>();
 
     /** The groups whose lost child the router has been told of, until they are triggered. */
     private final Set<String> beingEmptied = new HashSet<>();
@@ -91,7 +93,8 @@ final class OrderGroups {
         }
     }
 
-    OrderGroups(Loop loop, String session, RestPool writes, RestPool reads) {
+    OrderGroups(Loop loop, String session, RestPool writes, RestPool reads, LongSupplier venueMicros) {
+        this.venueMicros = venueMicros;
         this.loop = loop;
         this.writes = writes;
         this.reads = reads;
@@ -193,10 +196,10 @@ final class OrderGroups {
         }
     }
 
-    /** Whether the venue has confirmed that the child can no longer enter. */
-    boolean shutsOut(VenueOrder child) {
+    /** Whether the child could no longer enter at that time. A read that holds for an earlier one may have missed it. */
+    boolean hadShutOut(VenueOrder child, long asOfMicros) {
         Fence fence = Fence.of(child);
-        return fence != null && triggered.contains(fence.id);
+        return fence != null && triggered.getOrDefault(fence.id, Long.MAX_VALUE) <= asOfMicros;
     }
 
     /**
@@ -206,7 +209,7 @@ final class OrderGroups {
      */
     void ifOpen(VenueOrder child, Runnable then) {
         Fence fence = Fence.of(child);
-        if (fence == null || triggered.contains(fence.id)) {
+        if (fence == null || triggered.containsKey(fence.id)) {
             return;
         }
         if (child.immediate() || beingEmptied.contains(fence.id)) {
@@ -233,8 +236,8 @@ final class OrderGroups {
 
     private void noteTriggered(String groupId) {
         beingEmptied.remove(groupId);
-        if (triggered.add(groupId) && triggered.size() > TRIGGERED_KEPT) {
-            triggered.remove(triggered.iterator().next());
+        if (triggered.putIfAbsent(groupId, venueMicros.getAsLong()) == null && triggered.size() > TRIGGERED_KEPT) {
+            triggered.remove(triggered.keySet().iterator().next());
         }
         replace(groupId);
     }

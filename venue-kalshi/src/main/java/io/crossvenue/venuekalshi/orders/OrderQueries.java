@@ -65,12 +65,10 @@ final class OrderQueries {
             overdue(child);
         }
         Consumer<RestAnswer> failed = answer -> unclear(child, OrderRefusals.trouble(answer));
-        reads.onceLagIsKnown(failed, () -> read(child, madeMicros, queryId, afterSize, failed));
+        reads.onceFreshlyDated(failed, () -> read(child, madeMicros, queryId, afterSize, failed));
     }
 
     private void read(VenueOrder child, long madeMicros, long queryId, long afterSize, Consumer<RestAnswer> failed) {
-        long askedMicros = reads.asOfMicros();
-        boolean fenced = groups.shutsOut(child);
         search.find(children.of(child.childId()), child.symbol(), failed, (json, asOfMicros) -> {
             KalshiOrder order = news.read(json);
             if (json.isMissingNode()) {
@@ -78,7 +76,7 @@ final class OrderQueries {
                     overdue(child);
                 }
                 router.report(new VenueReport.NotFound(
-                        child.childId(), reads.nowMicros(), queryId, asOfMicros, fenced && asOfMicros >= askedMicros));
+                        child.childId(), reads.nowMicros(), queryId, asOfMicros, groups.hadShutOut(child, asOfMicros)));
             } else if (order == null) {
                 unclear(child, VenueReport.Trouble.NONE);
             } else if (order.filled() <= afterSize) {
