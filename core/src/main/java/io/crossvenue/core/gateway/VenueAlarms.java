@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class VenueAlarms {
     private static final int REJECTS_IN_A_ROW = 10;
     /** These are the market's doing, and not the venue's. A halt is shown as such. */
-    private static final Set<String> HARMLESS_REJECTS = Set.of("would-take", "self-trade");
+    private static final Set<String> HARMLESS_REJECTS = Set.of("would-take", "self-trade", "halted");
 
     /** The router chooses each deadline, so a stall of its own has many children refused until it has learned the delay. */
     private static final String MISSED_DEADLINE = "too-late";

@@ -487,6 +487,18 @@ class KalshiFaultsTest {
     }
 
     @Test
+    void aRejectThatComesBeforeTheFeedsWordOfSuchAPauseIsNoHaltOfTheVenue() {
+        routers.offerAt("0.40");
+        routers.runFor(3_000);
+        routers.play(new VenueEvent.Halt(null, 0));
+        routers.ask(front -> front.submit(Routers.key("refused"), Routers.buy(10)));
+        routers.runFor(100);
+
+        assertThat(routers.order("refused").children()).extracting(Child::reason).contains("halted");
+        assertThat(routers.ask(front -> front.health(0)).venues()).noneMatch(venue -> venue.halted());
+    }
+
+    @Test
     void noChildLeavesWithoutAGroupAndTheGroupIsAskedForUntilItIsMade() {
         AtomicBoolean failing = new AtomicBoolean(true);
         reconnectThrough(answer -> failing.get() ? withoutNewGroups(answer) : answer);

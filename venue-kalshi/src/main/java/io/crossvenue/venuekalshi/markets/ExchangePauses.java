@@ -65,6 +65,10 @@ final class ExchangePauses {
         return nowNs - heardNs >= STATUS_STANDS_NS && paused.remove(exchange);
     }
 
+    boolean onlyOneExists() {
+        return exchanges.size() == 1;
+    }
+
     boolean all() {
         return paused.containsAll(exchanges);
     }

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** What the feed has learned of Kalshi's markets, for the order sessions on other threads. */
 public final class FeedFacts {
     private final Map<String, Integer> exchanges = new ConcurrentHashMap<>();
-    private volatile boolean partlyPaused;
+    private volatile boolean pausesAsOne;
     private volatile Set<Integer> takingOnlyCancels = Set.of();
 
     /** The exchange shard that trades the market. An order must name it to join an order group. */
@@ -16,9 +16,9 @@ public final class FeedFacts {
         return exchanges.get(ticker);
     }
 
-    /** Whether some exchange shards are paused while others trade. */
-    public boolean partlyPaused() {
-        return partlyPaused;
+    /** Whether one market's pause is the whole venue's: all exchange shards are paused, or there is only one. */
+    public boolean pausesAsOne() {
+        return pausesAsOne;
     }
 
     /** Whether that exchange shard is in a pause of trading, such as the weekly one. */
@@ -27,7 +27,7 @@ public final class FeedFacts {
     }
 
     void learn(ExchangePauses pauses) {
-        partlyPaused = !pauses.some().isEmpty();
+        pausesAsOne = pauses.all() || pauses.onlyOneExists();
         takingOnlyCancels = pauses.takingCancels();
     }
 

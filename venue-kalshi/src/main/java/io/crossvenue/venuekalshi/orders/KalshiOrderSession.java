@@ -285,10 +285,10 @@ public final class KalshiOrderSession implements OrderSession {
         return new VenueReport.Found(child.childId(), now, 0, now, ChildState.REJECTED, 0, List.of(), trouble, reason);
     }
 
-    /** One exchange shard's pause is no halt of the venue. */
+    /** A refusal speaks only for its own exchange shard, and may come before the feed has learned which are paused. */
     private VenueReport.Trouble trouble(RestAnswer answer) {
         VenueReport.Trouble trouble = OrderRefusals.trouble(answer);
-        return trouble == VenueReport.Trouble.HALTED && facts.partlyPaused() ? VenueReport.Trouble.NONE : trouble;
+        return trouble == VenueReport.Trouble.HALTED && !facts.pausesAsOne() ? VenueReport.Trouble.NONE : trouble;
     }
 
     private void logOn() {
