@@ -132,11 +132,11 @@ public final class LiveInquiry extends SideInquiry {
         if (lastSeenLive(child)) {
             return Obstacle.LAST_SEEN_LIVE;
         }
-        if (answersTooOld) {
-            return Obstacle.ANSWERS_TOO_OLD;
-        }
         boolean young = time.wallMicros() - child.createdAtMicros() < LATE_ACKNOWLEDGEMENT_MICROS;
-        return child.state() == ChildState.PENDING && young ? Obstacle.TOO_SOON : Obstacle.NONE;
+        if (child.state() == ChildState.PENDING && young) {
+            return Obstacle.TOO_SOON;
+        }
+        return answersTooOld ? Obstacle.ANSWERS_TOO_OLD : Obstacle.NONE;
     }
 
     private void end(Obstacle obstacle) {

@@ -97,7 +97,10 @@ final class CorrectionHandler {
                             child,
                             "%s is within reach and last reported %s as live, but has not answered since; cancel its order instead, or try again once the venue answers or is logged out");
                 case TOO_SOON -> conflict(child, "%s is within reach and may yet acknowledge %s; try again in 10 s");
-                case ANSWERS_TOO_OLD -> conflict(child, "%s answers only for a time before %s could have reached it; try again once its reads have caught up");
+                case ANSWERS_TOO_OLD ->
+                    conflict(
+                            child,
+                            "%s answers only for a time before %s could have reached it; try again once its reads have caught up");
             };
             if (refusal == null) {
                 gateway.forget(child.id());

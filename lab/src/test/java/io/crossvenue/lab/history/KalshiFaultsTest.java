@@ -494,7 +494,9 @@ class KalshiFaultsTest {
         routers.ask(front -> front.submit(Routers.key("refused"), Routers.buy(10)));
         routers.runFor(100);
 
-        assertThat(routers.order("refused").children()).extracting(Child::reason).contains("halted");
+        assertThat(routers.order("refused").children())
+                .extracting(Child::reason)
+                .contains("halted");
         assertThat(routers.ask(front -> front.health(0)).venues()).noneMatch(venue -> venue.halted());
     }
 
@@ -596,7 +598,8 @@ class KalshiFaultsTest {
                 routers.play(new VenueEvent.SetFaults(Faults.NONE.with(Fault.LOST_REPORT, 1), 0.03));
                 PlainVenues.offer(routers.venue, "C0", "0.39", 20);
             } else if (stalledMillis == 160) {
-                var unused = routers.send(front -> front.cancel(Routers.ANN, new OrderRef.ByKey(Routers.key("resting"))));
+                var unused =
+                        routers.send(front -> front.cancel(Routers.ANN, new OrderRef.ByKey(Routers.key("resting"))));
             }
             routers.runFor(20);
         }

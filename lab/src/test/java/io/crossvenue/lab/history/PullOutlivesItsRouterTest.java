@@ -34,7 +34,7 @@ class PullOutlivesItsRouterTest {
     /** How the order stands when the majority is lost. */
     private enum State {
         RESTING,
-        /** An amendment has logged its child's cancel, which has not left. */
+        /** An amendment has logged its child's cancel, which its venue has not read. */
         RECALLED,
         UNACKNOWLEDGED,
         NO_CHILD
@@ -318,11 +318,13 @@ class PullOutlivesItsRouterTest {
             routers.play(
                     new VenueEvent.SetFaults(Faults.NONE.with(Fault.LOST_ACK, 1).with(Fault.LOST_ANSWER, 1), 2.0));
         } else {
-            routers.play(new VenueEvent.Cut(2.0));
+            routers.play(state == State.RECALLED ? new VenueEvent.Stall(2.0) : new VenueEvent.Cut(2.0));
         }
         if (state == State.RECALLED) {
             routers.ask(front ->
                     front.amend(Routers.ANN, new OrderRef.ByKey(Routers.key("o")), new Amendment("r1", 0, 3_000)));
+            routers.runFor(20);
+            routers.play(new VenueEvent.Cut(2.0));
         } else {
             routers.ask(front -> front.submit(Routers.key("o"), Routers.RESTING));
         }
