@@ -221,6 +221,22 @@ class BusyVenueTest {
         assertThat(venuesOf(shard.submit(terms(BUY, 100, 8_000, IOC)))).containsExactly("B");
     }
 
+    @Test
+    void theVenuesNextMessageGoesToTheOrderThatWaitsForItAndNotToOneThatHasJustCome() {
+        shard.a.asks(5_100, 1_000);
+        long older = shard.submit(terms(BUY, 100, 6_000, IOC));
+        shard.time.advance(1_500, () -> {}); // The messages are back, and no order has been planned since.
+        assertThat(shard.a.orders).isEmpty();
+
+        shard.submit(terms(BUY, 800, 6_000, IOC));
+
+        // The newer order's child would have traded the 100 at 0.50 on its way to 0.51.
+        assertThat(shard.a.orders)
+                .extracting(VenueOrder::sizeHundredths, VenueOrder::price)
+                .containsExactly(tuple(100_00L, 5_000), tuple(800_00L, 5_100));
+        assertThat(venuesOf(older)).containsExactly("A");
+    }
+
     private void stayBusyFor(int millis) {
         for (int waited = 0; waited < millis; waited += 20) {
             refuseForRate();

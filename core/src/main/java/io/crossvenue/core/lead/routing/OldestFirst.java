@@ -14,7 +14,7 @@ import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Plans an order in its turn: earlier orders that could use the same size are decided for first. */
+/** Plans an order in its turn: earlier orders that could use the same size or message are decided for first. */
 final class OldestFirst {
     private final OrderPlanner planner;
     private final MarketSurvey survey;
@@ -51,7 +51,7 @@ final class OldestFirst {
         return inTurn(served -> crowdLeavesNothing(arriving, served));
     }
 
-    /** No order takes size that an earlier one could use. Each such order is served first, and then this one is planned again. */
+    /** No order takes size or a message that an earlier one waits for. Each such order is served first, and then this one is planned again. */
     List<PlanStep> planInTurn(Order order, OrderWork work, long size, boolean hadItsTurn) {
         return inTurn(served -> planAfter(served, order, work, size, hadItsTurn));
     }
@@ -111,17 +111,35 @@ final class OldestFirst {
                 for (; earlier != SideQueue.NOBODY; earlier = queued.nextBefore(taker, served)) {
                     serve(earlier, served);
                 }
-            } else if (bestCost != Long.MAX_VALUE
-                    && !patientServed
-                    && patient.serveBefore(order, ofYes(order.terms(), bestCost))) {
+            } else if (!giveUpMessages(order, plan, served)) {
+                if (bestCost == Long.MAX_VALUE
+                        || patientServed
+                        || !patient.serveBefore(order, ofYes(order.terms(), bestCost))) {
+                    return plan;
+                }
                 patientServed = true;
-            } else {
-                return plan;
             }
             if (work.arrival != null) {
                 work.arrival = survey.plan(order.key().trader(), order.key().contract(), order.terms());
             }
         }
+    }
+
+    /**
+     * Serves the earlier orders that wait for the venues which the plan takes from, while those have messages. A child
+     * that went ahead of them could also trade the size that they hold. Returns whether it served any.
+     */
+    private boolean giveUpMessages(Order order, List<PlanStep> plan, Set<Long> served) {
+        int before = served.size();
+        for (int i = 0; i < plan.size(); i++) {
+            if (plan.get(i) instanceof PlanStep.Take take) {
+                long earlier;
+                while ((earlier = queued.firstForMessage(order, take.leg(), served)) != SideQueue.NOBODY) {
+                    serve(earlier, served);
+                }
+            }
+        }
+        return served.size() > before;
     }
 
     /** A plan changes nothing, so one that fails harms no other order. */

@@ -82,7 +82,7 @@
  *       the other venues' prices move. If the venue's order session has spoken since that word, and nothing has gone
  *       unanswered for a round trip, the share sends a child for the last book's free size instead.
  *   <li>The venue is out of messages. The share waits until it can take a child, for as long as the order's time
- *       allows.
+ *       allows. No later order takes from that venue first.
  *   <li>The venue is logging on. The share waits up to 2.5 s under a new leader. After a lost session it waits up to 2
  *       s, while the order has over 2 s more to wait.
  *   <li>The venue has ignored 20 messages for 100 ms. The share waits until it answers, or has been silent for 5 s.
