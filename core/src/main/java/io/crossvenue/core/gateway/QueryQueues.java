@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 
 /**
  * The queries that wait for a venue's limit. The pages of lists take turns with urgent queries. Those about stuck children come
- * next, and sweeps get what is left.
+ * next, and sweeps get what is left. Side queries get a small share while a query about an order's child waits.
  */
 final class QueryQueues {
 
@@ -20,6 +20,9 @@ final class QueryQueues {
     private static final long PAGE_PATIENCE_NS = 250 * Time.MILLIS;
 
     private static final double QUERIES_PER_PATIENT_PAGE = 4;
+
+    /** So many queries about orders' children may pass a side query. An order may be paused for each of those. */
+    private static final int QUERIES_PER_SIDE_QUERY = 7;
 
     private final Time time;
     private final MessageBudget budget;
@@ -29,7 +32,7 @@ final class QueryQueues {
     private final Set<ChildWatch> stuck = new LinkedHashSet<>();
     private final Set<ChildWatch> sweeps = new LinkedHashSet<>();
 
-    /** Queries that no watch waits for, by their subject. They take turns with the urgent ones, so that neither starves. */
+    /** Queries that no watch waits for, by their subject. */
     private final Map<Object, Runnable> sideQueries = new LinkedHashMap<>();
 
     /** By the reader of each list, the request for its next page. */
@@ -38,7 +41,7 @@ final class QueryQueues {
     /** No page follows another while a query waits. Lists are read all day, and could use up a low limit. */
     private boolean pagesTurn = true;
 
-    private boolean sideQueriesTurn = true;
+    private int queriesUntilSideQuery;
 
     private record Page(Runnable send, long urgentFromNs) {}
 
@@ -59,9 +62,7 @@ final class QueryQueues {
         while (askPressing(MessageBudget.KEPT_FOR_CANCELS, now)) {
             // Each call sends one query.
         }
-        while (!stuck.isEmpty()
-                && budget.stuckQueries.has(0, now)
-                && takeQuery(false, MessageBudget.KEPT_FOR_CANCELS, now)) {
+        while (stuckMayAsk(now) && takeQuery(false, MessageBudget.KEPT_FOR_CANCELS, now)) {
             budget.stuckQueries.take();
             askAbout(first(stuck), true);
         }
@@ -163,7 +164,11 @@ final class QueryQueues {
     }
 
     private boolean queriesWait(long now) {
-        return !urgent.isEmpty() || !sideQueries.isEmpty() || (!stuck.isEmpty() && budget.stuckQueries.has(0, now));
+        return !urgent.isEmpty() || !sideQueries.isEmpty() || stuckMayAsk(now);
+    }
+
+    private boolean stuckMayAsk(long now) {
+        return !stuck.isEmpty() && budget.stuckQueries.has(0, now);
     }
 
     boolean areBackedUp() {
@@ -174,10 +179,12 @@ final class QueryQueues {
     boolean askPressing(double kept, long now) {
         if ((pagesTurn || !queriesWait(now)) && askForPage(kept, now)) {
             return true;
-        } else if ((sideQueries.isEmpty() && urgent.isEmpty()) || !takeQuery(false, kept, now)) {
+        }
+        boolean side = !sideQueries.isEmpty() && (queriesUntilSideQuery == 0 || (urgent.isEmpty() && !stuckMayAsk(now)));
+        if ((!side && urgent.isEmpty()) || !takeQuery(false, kept, now)) {
             return false;
-        } else if (!sideQueries.isEmpty() && (sideQueriesTurn || urgent.isEmpty())) {
-            sideQueriesTurn = false;
+        } else if (side) {
+            queriesUntilSideQuery = QUERIES_PER_SIDE_QUERY;
             first(sideQueries.values()).run();
         } else {
             askAbout(urgent.takeNext(), false);
@@ -199,7 +206,7 @@ final class QueryQueues {
     }
 
     private void askAbout(ChildWatch watch, boolean ofStuckShare) {
-        sideQueriesTurn = true;
+        queriesUntilSideQuery = Math.max(0, queriesUntilSideQuery - 1);
         sendQuery.send(watch, ofStuckShare);
     }
 
