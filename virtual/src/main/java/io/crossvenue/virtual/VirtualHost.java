@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
+import java.util.function.LongConsumer;
 import java.util.function.BiPredicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -103,10 +104,19 @@ public final class VirtualHost implements Host {
 
     /** Called from {@link #atStep} or before a reading of a clock, this stops a task halfway: the rest of it happens that much later. */
     public void pauseFor(Duration time) {
+        pauseFor(time, wakingNs -> {});
+    }
+
+    /** @param ended hears, as the pause ends, how much longer the thread that it stopped needs before its next task */
+    public void pauseFor(Duration time, LongConsumer ended) {
+        VirtualLoop stopped = world.running != null && world.running.process == this ? world.running : null;
         pause();
-        world.schedule(time.toNanos(), this::resume);
-        if (world.running != null && world.running.process == this) {
-            world.running.block(time.toNanos());
+        world.schedule(time.toNanos(), () -> {
+            resume();
+            ended.accept(stopped == null ? 0 : Math.max(0, stopped.busyUntilNs - world.nowNs()));
+        });
+        if (stopped != null) {
+            stopped.block(time.toNanos());
         }
     }
 

@@ -77,6 +77,21 @@ class WorldTest {
     }
 
     @Test
+    void aPauseTellsExactlyWhenItsThreadRunsAgain() {
+        List<Long> timesNs = new ArrayList<>();
+        loop.execute(() -> {
+            host.pauseFor(Duration.ofMillis(400), wakingNs -> timesNs.add(world.nowNs() + wakingNs));
+            world.block(Duration.ofMillis(2));
+        });
+        loop.schedule(20 * MS, () -> timesNs.add(world.nowNs()));
+
+        world.runFor(Duration.ofSeconds(1));
+
+        assertThat(timesNs).hasSize(2).containsOnly(timesNs.get(1));
+        assertThat(timesNs.get(1)).isGreaterThanOrEqualTo(402 * MS);
+    }
+
+    @Test
     void afterAPauseOverdueTimersMayRunBeforeOrAfterLaterInput() {
         Set<String> orders = new HashSet<>();
         for (int round = 0; round < 20; round++) {

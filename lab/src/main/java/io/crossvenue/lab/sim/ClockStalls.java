@@ -71,13 +71,13 @@ final class ClockStalls {
                 new Victim(
                                 Happening.VENUE_STALLED_AT_A_CLOCK,
                                 () -> cluster.venues.process(venue),
-                                forNs -> faults.venueStalls(venue, forNs))
+                                () -> faults.venueStalls(venue))
                         .look();
             }
         }
         if (both || !venues) {
             for (SimRouter router : cluster.routers) {
-                new Victim(Happening.ROUTER_STALLED_AT_A_CLOCK, () -> processOf(router), forNs -> {}).look();
+                new Victim(Happening.ROUTER_STALLED_AT_A_CLOCK, () -> processOf(router), () -> wakingNs -> {}).look();
             }
         }
     }
@@ -91,7 +91,7 @@ final class ClockStalls {
     private final class Victim {
         private final Happening kind;
         private final Supplier<@Nullable VirtualHost> process;
-        private final LongConsumer stalls;
+        private final Supplier<LongConsumer> stalls;
         private final Set<List<Call>> seen = new HashSet<>();
         private final List<List<Call>> places = new ArrayList<>();
         private @Nullable List<Call> picked;
@@ -100,7 +100,7 @@ final class ClockStalls {
         /** Finding out the place is slow, so it is not done between one stall and the next pick. */
         private boolean watching = true;
 
-        Victim(Happening kind, Supplier<@Nullable VirtualHost> process, LongConsumer stalls) {
+        Victim(Happening kind, Supplier<@Nullable VirtualHost> process, Supplier<LongConsumer> stalls) {
             this.kind = kind;
             this.process = process;
             this.stalls = stalls;
@@ -136,8 +136,7 @@ final class ClockStalls {
                 world.count(kind);
                 story.accept(FaultInjector.line(
                         world.nowNs() - startNs, kind, host.machine() + " for " + forNs / MILLIS + " ms, in " + place));
-                stalls.accept(forNs);
-                host.pauseFor(Duration.ofNanos(forNs));
+                host.pauseFor(Duration.ofNanos(forNs), stalls.get());
             }
         }
     }

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -134,9 +135,12 @@ final class FaultRecord {
         lookedAt = now;
     }
 
-    void venueStalls(String venue, long forNs) {
-        long now = world.wallMicros();
-        line("venueStalled", now + forNs / 1_000).put("venue", venue).put("from", now);
+    /** Returns what to call as the stall ends, with the time that the venue still needs to wake. */
+    LongConsumer venueStalls(String venue) {
+        long from = world.wallMicros();
+        return wakingNs -> line("venueStalled", world.wallMicros() + wakingNs / 1_000)
+                .put("venue", venue)
+                .put("from", from);
     }
 
     void traderDialled(String trader, SimRouter router) {
