@@ -37,7 +37,8 @@ final class OwnOffers {
 
     /** How much of the size a taker was sure to get before it reached one of the desk's children. */
     long sizeInFront(Miss miss) {
-        long size = miss.best().size();
+        Standing best = miss.best();
+        long size = tradedThrough(miss) ? Math.max(0, best.others() - best.left()) : best.size();
         for (Resting own : inTheWay(miss)) {
             long price = own.child.order.price;
             if (own.child.order.t < miss.until()
@@ -47,6 +48,21 @@ final class OwnOffers {
             }
         }
         return size;
+    }
+
+    /**
+     * Whether the desk's children at that price had all ended before the order came, and one had filled since what the
+     * feed showed. The size ahead of it had then gone, and only a later feed could show what took its place.
+     */
+    private boolean tradedThrough(Miss miss) {
+        List<Child> there = bySide.getOrDefault(miss.side(), List.of()).stream()
+                .map(Resting::child)
+                .filter(child -> child.order.price == miss.best().price() && child.order.t < miss.submit().t)
+                .toList();
+        return there.stream().allMatch(child -> child.done != null && child.done.t < miss.submit().t)
+                && there.stream()
+                        .anyMatch(child -> child.fills.stream()
+                                .anyMatch(fill -> fill.t > miss.from() && fill.t > child.restedAt));
     }
 
     /** Another customer's child is in nobody's way, where its venue tells them apart. */

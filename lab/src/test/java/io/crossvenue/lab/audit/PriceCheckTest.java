@@ -28,6 +28,9 @@ class PriceCheckTest {
                 named("a late first round left no child unsent", lateFirstRound(5_050, 1, "0.49")),
                 named("a prompt first round left a child unsent", lateFirstRound(5_002, 2, "0.49")),
                 named("an unsent child's size did worse", lateFirstRound(5_050, 2, "0.52")),
+                named("another customer's offer had been cancelled unfilled", afterACustomer(false, 4_950, 100)),
+                named("another customer's offer had traded, and still stood", afterACustomer(true, 7_000, 100)),
+                named("another customer's offer had traded, and other size stayed", afterACustomer(true, 4_950, 60)),
                 named("it paid more", offer(pays("0.52"), "0.50", 4_000, 6_000)),
                 named("the offer had arrived before a packet was lost", feedHeld("birch", 0, 4_810, 5_010)),
                 named("the lost packet had been sent again", feedHeld("birch", 0, 4_790, 4_990)),
@@ -182,6 +185,7 @@ class PriceCheckTest {
                 named("with its fee the offer was past the limit", offer(unfilled(IOC), "0.521", 4_000, 6_000)),
                 named("the offer was too new for the feed", offer(pays("0.52"), "0.50", 4_950, 6_000)),
                 named("a fraction was left, and birch trades whole contracts", leaves("99.08", false)),
+                named("a customer's fill showed that the offer ahead of it had gone", afterACustomer(true, 4_950, 100)),
                 named("the offer went", offer(pays("0.52"), "0.50", 4_000, 5_005)),
                 named(
                         "the offer went and came back",
@@ -680,6 +684,25 @@ class PriceCheckTest {
     /** A colleague joins birch's 100 at 4,500. So much leaves that price, and other firms make it up. */
     private static RunRecords colleagueJoins(long left) {
         return colleagueJoins(pays("0.52"), 4_500, 100, left);
+    }
+
+    /** Another customer offers at 0.50 until then. Other firms always have 100 there, but replace so much of it. */
+    private static RunRecords afterACustomer(boolean fills, long untilMs, long replaced) {
+        String best = "'contract':'C0','side':'sell','price':'0.50','fee':'0.01','worstFee':'0.01','from':4000000,"
+                + "'size':100,'others':100,'left':" + replaced;
+        String keys = "'contract':'C0','side':'sell','size':5,'timeInForce':'gtc'";
+        RunRecords records = pays(IOC + ",'account':'ann'", "0.52", 100)
+                .report(5_010, "L", "filled", 100)
+                .line("venues/birch.jsonl", 0, "state", terms("ordered", 0) + ",'accountsApart':true")
+                .line("venues/birch.jsonl", 6_000, "best", best)
+                .client(4_498, "submit", "'key':'b/C0/M','limit':'0.40','account':'bob'," + keys)
+                .ack(4_499, "b/C0/M", "M")
+                .venue(4_500, "birch", "order", "M-1", keys + ",'price':'0.50','account':'b/bob'")
+                .venue(4_501, "birch", "rest", "M-1", "");
+        if (fills) {
+            records.fill(4_940, "birch", "M-1", 1, "0.50", "0");
+        }
+        return records.done(untilMs, "birch", "M-1", "cancelled").report(untilMs + 1, "M", "cancelled", fills ? 1 : 0);
     }
 
     private static RunRecords waitsBesideAColleague(long joinedMs, String secondPrice) {
