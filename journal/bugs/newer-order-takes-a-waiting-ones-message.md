@@ -8,6 +8,6 @@
 
 **Fix.** Before an order takes from a venue, the older orders that wait for that venue's messages are served, in any contract of the shard, for as long as it has messages (`OldestFirst.giveUpMessages`).
 
-**Cost.** Such an order is planned twice. While nothing waits, each taking child costs one test of an empty map.
+**Cost.** Such an order is planned twice. When a venue comes back, one decision can serve as many waiting orders as its burst of messages allows, and at most 4,000. While nothing waits, each taking child costs one test of an empty map.
 
 **Test.** `BusyVenueTest.theVenuesNextMessageGoesToTheOrderThatWaitsForItAndNotToOneThatHasJustCome` failed without the fix. The seed passes, by another history.

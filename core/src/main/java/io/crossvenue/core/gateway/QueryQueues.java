@@ -180,7 +180,8 @@ final class QueryQueues {
         if ((pagesTurn || !queriesWait(now)) && askForPage(kept, now)) {
             return true;
         }
-        boolean side = !sideQueries.isEmpty() && (queriesUntilSideQuery == 0 || (urgent.isEmpty() && !stuckMayAsk(now)));
+        boolean side =
+                !sideQueries.isEmpty() && (queriesUntilSideQuery == 0 || (urgent.isEmpty() && !stuckMayAsk(now)));
         if ((!side && urgent.isEmpty()) || !takeQuery(false, kept, now)) {
             return false;
         } else if (side) {

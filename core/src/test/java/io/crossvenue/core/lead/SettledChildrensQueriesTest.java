@@ -27,13 +27,16 @@ class SettledChildrensQueriesTest {
         for (int i = 0; i < 14; i++) {
             loseChild();
         }
-        List<String> open = childIds().stream().filter(id -> !settled.contains(id)).toList();
+        List<String> open =
+                childIds().stream().filter(id -> !settled.contains(id)).toList();
         shard.a.queried.clear();
 
         shard.newLeader();
         shard.waitMillis(15_000);
 
-        assertThat(shard.a.queried.subList(0, open.size() + 4)).containsAll(open).containsAnyElementsOf(settled);
+        assertThat(shard.a.queried.subList(0, open.size() + 4))
+                .containsAll(open)
+                .containsAnyElementsOf(settled);
     }
 
     @Test

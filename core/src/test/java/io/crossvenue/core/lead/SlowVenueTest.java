@@ -38,9 +38,11 @@ class SlowVenueTest {
         }
         assertThat(shard.a.orders).hasSizeLessThan(25);
 
-        int before = shard.a.orders.size();
         shard.a.reports(ChildState.FILLED, 100, fill("y", 100));
-        shard.buy(TimeInForce.IOC);
-        assertThat(shard.a.orders).hasSize(before + 1);
+        long newest = shard.buy(TimeInForce.IOC);
+        // The orders that have waited for the venue go first.
+        assertThat(shard.a.orders).hasSize(1 + 50 + 1);
+        assertThat(shard.a.child().childId())
+                .isEqualTo(shard.order(newest).children().get(0).id());
     }
 }

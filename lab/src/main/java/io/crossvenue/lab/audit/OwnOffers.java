@@ -61,8 +61,8 @@ final class OwnOffers {
                 .toList();
         return there.stream().allMatch(child -> child.done != null && child.done.t < miss.submit().t)
                 && there.stream()
-                        .anyMatch(child -> child.fills.stream()
-                                .anyMatch(fill -> fill.t > miss.from() && fill.t > child.restedAt));
+                        .anyMatch(child ->
+                                child.fills.stream().anyMatch(fill -> fill.t > miss.from() && fill.t > child.restedAt));
     }
 
     /** Another customer's child is in nobody's way, where its venue tells them apart. */
