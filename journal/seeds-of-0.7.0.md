@@ -10,7 +10,8 @@ Seeds 921661 and 921671 [kept the desk shut](bugs/lost-child-keeps-the-desk-shut
 ## On the final code
 
 Of seeds 930001 to 935000, **4,994 passed** on `fb85f358`. Four of the six failures were traced.
-All six came after the code was frozen, so **none is fixed, and none has a test.**
+All six came after the code was frozen. What follows is what was known then. All have since been traced and mended:
+[930417](bugs/newer-order-takes-a-waiting-ones-message.md), [930963](bugs/settled-childrens-queries-starve-orders.md), [931564 and 933312](bugs/planner-proposes-too-much.md), [931354](bugs/audit-overlooks-a-venues-waking.md) and [934769](bugs/audit-counts-size-that-a-fill-showed-gone.md).
 
 ### A newer order takes an older one's turn
 

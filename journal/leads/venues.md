@@ -31,7 +31,7 @@
 | The timer of `CancelsByHand` | Read. Already fixed: the doubt is now logged. |
 | Retiring the router that pulled; a recurring throw | Not tried. |
 | Reductions that starve children | Ran. Behind 60 reductions at 40 messages a second, a new child waited 1.5 s, until all had left. Kept: like cancels, they lower the desk's risk and go first. An endless run of them was not tried. |
-| The campaign draws no restore or reconnection with old children at Kalshi | Open. A draft struck in 93 of 166 seeds with such a venue, and its own checks never failed. That was too few to add it just before a release. `KalshiOldChildrenTest` scripts both cases. Two of those seeds failed during trading: 3073 broke a limit with a fill of 0.01, and 1382 filled after an expiry, behind two hung disks. We did not trace 1382, which passed on a later commit. |
+| The campaign draws no restore or reconnection with old children at Kalshi | Open. A draft struck in 93 of 166 seeds with such a venue, and its own checks never failed. That was too few to add it just before a release. `KalshiOldChildrenTest` scripts both cases. Two of those seeds failed during trading: 3073 broke a limit with a fill of 0.01, and 1382 filled after an expiry, behind two hung disks. [Both were traced later](../bugs/two-untraced-seeds-at-kalshi.md). |
 | Unpaced small children; turns at sessions through a failover | Not tried. |
 | Children that a whole-second venue ends early | Ran. [Fixed](../bugs/last-second-on-another-venue.md). |
 | Seen once each: 300 paid 0.58 under `cancel-new`; bites of 0.69; two orders just worse than their quotes | Not tried. |

@@ -132,6 +132,37 @@ class HungDiskTest {
         cluster.commit(10);
     }
 
+    /** All three sound replicas must vote alike. The two with shorter logs get pre-votes from each other and the hung one. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3, 4})
+    void ofFiveTheSoundReplicaWithTheLongestLogSoonFollowsADeadLeader(int places) {
+        for (int seed = 1; seed <= 12; seed++) {
+            loseALeaderOfFive(new Cluster(seed, 5, 1, 5, Cluster.SMALL), places);
+        }
+    }
+
+    private static void loseALeaderOfFive(Cluster cluster, int places) {
+        cluster.startAll().awaitReady().commit(10).warm();
+        int dead = cluster.leader();
+        int longest = cluster.follower(places);
+        int shorter = cluster.follower(places == 2 ? 3 : 2);
+        long term = cluster.status(dead).term();
+        hang(cluster, cluster.follower(1));
+        for (int router = 0; router < 5; router++) {
+            if (router != dead && router != longest) {
+                cluster.world.cut(cluster.machine(dead), cluster.machine(router));
+            }
+        }
+        cluster.ledger(dead).onLoop(() -> cluster.ledger(dead).propose(10));
+        cluster.await(() -> cluster.status(shorter).term() > term);
+
+        cluster.host(dead).kill();
+        cluster.world.runFor(Duration.ofSeconds(1));
+
+        assertThat(cluster.leader(0)).isEqualTo(longest);
+        cluster.commit(10);
+    }
+
     @Test
     void aReplicaWhoseSnapshotsHangWhileItsLogWorksIsNotReady() {
         Cluster cluster = Cluster.running(3).warm();

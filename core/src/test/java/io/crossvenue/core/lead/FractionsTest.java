@@ -19,6 +19,7 @@ import io.crossvenue.core.money.Rounding;
 import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.ChildState;
+import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Level;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
@@ -27,6 +28,7 @@ import io.crossvenue.core.order.TimeInForce;
 import io.crossvenue.core.plan.Offer;
 import io.crossvenue.core.plan.Planner;
 import io.crossvenue.core.venue.VenueOrder;
+import io.crossvenue.core.venue.VenueReport;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -51,6 +53,31 @@ class FractionsTest {
 
         assertThat(shard.a.child().sizeHundredths()).isEqualTo(2_00);
         assertThat(shard.b.child().sizeHundredths()).isEqualTo(98_00);
+    }
+
+    /** The listing's step is then untrue, so no price would have been safe. */
+    @Test
+    void aFractionOfAWholeListingWhoseFeeBreaksTheLimitIsBookedAndQuarantinesItsVenue() {
+        shard.change(new DeskChange.PutContracts(
+                List.of(shard.ledger.desk().contract("C").withTerms("A", ListingTerms.NONE.withSizeStep(Sizes.ONE)))));
+        shard.a.shows(true, 7_100, 500);
+        long order = shard.submit(new Terms(Side.SELL, Outcome.YES, 8_00, 6_783, TimeInForce.IOC, 0));
+
+        shard.a.says(new VenueReport.Found(
+                shard.a.child().childId(),
+                shard.a.now(),
+                0,
+                shard.a.now(),
+                ChildState.CANCELLED,
+                1,
+                List.of(new Execution("x", 7_100, 1, 10_000)),
+                VenueReport.Trouble.NONE,
+                ""));
+        shard.waitMillis(1_000);
+
+        assertThat(shard.order(order).filled()).isEqualTo(1);
+        assertThat(shard.ledger.quarantine("A")).isNotEmpty();
+        assertThat(shard.a.orders).hasSize(1);
     }
 
     @ParameterizedTest
