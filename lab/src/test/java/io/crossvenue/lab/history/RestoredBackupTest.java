@@ -57,7 +57,8 @@ class RestoredBackupTest {
         assertThat(routers.order("cancelled").status()).isEqualTo(Status.CANCELLED);
         assertThat(health().alerts())
                 .extracting(Note::text)
-                .hasSize(3)
+                .hasSize(4)
+                .anyMatch(text -> text.contains("started with no witness"))
                 .anyMatch(text -> text.contains("the log has no such cancel"))
                 .anyMatch(text -> text.startsWith("history was lost") && text.contains(forgotten))
                 .anyMatch(text -> text.contains(forgotten + " (buy C0, live, 0 filled)"));
@@ -259,7 +260,9 @@ class RestoredBackupTest {
         routers.runFor(30_000);
         assertThat(routers.order("resting").status()).isEqualTo(Status.WORKING);
         assertThat(routers.liveAtVenue()).isEqualTo(1);
-        assertThat(health().alerts()).isEmpty();
+        assertThat(health().alerts())
+                .singleElement()
+                .matches(alert -> alert.text().contains("started with no witness"));
     }
 
     @Test
