@@ -31,3 +31,24 @@ Changes to an opening are logged as differences. So an adjustment that is booked
 ## What the simulator checks
 `LossCheck` used to believe the router's own sum. `TrueLosses` now bounds each trader's loss by the prices in the venues' own books. A sure loss by the venues' records needs a breach, and no breach may be larger than the fills and prices allow.
 The campaign's markets are calm and its faults delay reports, so those bounds are wide. `RandomLossesTest` is the exact check. It draws one-sided and empty books, busts, adjustments, results that come venue by venue, a follower with no feeds and restarts, and compares each breach with the venues' records to the millionth.
+
+## Measured
+Three routers, two simulated venues and the client shared four cores of an AMD EPYC machine whose other cores were busy. A bystander sent an `ioc` order every 20 ms.
+
+| What | Aim | Measured |
+|---|---|---|
+| 18,000 traders on two shards breach together: from the fall to the last revision that saves a breach | 5 s | 2.46, 2.43 and 2.25 s, in 37 or 38 revisions |
+| The bystander's slowest order meanwhile | 250 ms | 86, 131 and 80 ms, against 18 to 29 ms just before |
+| A day begins with 200,000 contracts, eight shards and 1,800 traders who hold one contract: the slowest order | 100 ms | 13 ms in the only run, against 9 ms just before |
+
+Not measured: tens of thousands of held contracts under a limit, 200,000 limited traders, and thousands of breaches while shard 0 is away. The simulator covers that last case with 601.
+
+## The source grew
+The limit's own files went from 879 lines to 1,223, and the aim was fewer. The private marks, the routers' counts and their unsaved steps have gone.
+But the old code had no rule for an adjustment, a late opening or a changed start of the day. A book in the ledger with a leader's pass to fill it takes 555 lines, where the replicas' read took 135.
+`LastReadings` and `LossFile` (216 lines) stay, because a shard that is away must count as it last did through restarts.
+
+## Wrong guesses
+- A day that opened within 5 s of its start was taken to have fresh marks. Routers that return at that very moment have the evening's. A new leader now doubts its marks too.
+- A shard that was away made every check wait its 500 ms. Only the first does now.
+- A replica repeats its stops to every front ten times a second, which was cheap while a stop named one trader. It now sends only those that are new.

@@ -10,4 +10,4 @@
 
 **Cost.** While a venue is missing, a mark can lag the middle by half the spread.
 
-**Tests.** `LossLimitTest.aListingThatIsBarredAsCrossedMovesNoMark` and `norDoesAWideVenueWhileTheTightOneIsMissing`.
+**Tests.** `LossLimitTest.aListingThatIsBarredAsCrossedMovesNoMark` and `norDoesAWideVenueWhileTheTightOneIsMissing`. The first passed once the one market price had left barred listings out.

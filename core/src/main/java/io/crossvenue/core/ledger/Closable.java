@@ -38,7 +38,7 @@ public final class Closable {
     /** Past its limit on daily loss, a trader may only reduce the net position. */
     private static boolean mayPassFlat(Ledger ledger, PositionKey key, Terms terms) {
         Trader trader = terms.closesOnePart() ? ledger.desk().trader(Holders.trader(key.holder())) : null;
-        return terms.closesOnePart() && (trader == null || trader.breachedAtMicros() == 0);
+        return terms.closesOnePart() && (trader == null || trader.broker() || trader.breachedAtMicros() == 0);
     }
 
     /** As {@link #room}, for any order on this side of YES. */

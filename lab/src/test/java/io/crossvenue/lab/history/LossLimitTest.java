@@ -363,6 +363,21 @@ class LossLimitTest {
     }
 
     @Test
+    void aBreachDoesNotBindATraderWhoHasBecomeABroker() {
+        limitAnn();
+        lose("C0", 600);
+        assertThat(isBreached()).isTrue();
+
+        change(new DeskChange.PutTraders(List.of(Routers.ANN.with(Role.BROKER))));
+
+        Terms forCustomer = Routers.RESTING.with(OrderOptions.NONE.withAccount("bo"));
+        assertThat(routers.ask(front -> front.submit(Routers.key("new"), forCustomer))
+                        .order()
+                        .status())
+                .isEqualTo(Status.WORKING);
+    }
+
+    @Test
     void eachDayCountsAfresh() {
         limitAnn();
         lose("C0", 400);
