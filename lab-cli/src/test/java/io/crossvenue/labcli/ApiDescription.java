@@ -61,13 +61,9 @@ final class ApiDescription {
             path = path.contains("{") ? path.replaceFirst("\\{.*?}", argument) : path + "?" + argument;
         }
         String sent = body.replace('\'', '"');
-        HttpResponse<String> answer = send(operation.method(), path, key, sent);
-        // A settlement waits for its venue for up to 3 of a call's 4 s, so on a slow machine it may have to be
-        // repeated.
-        int repeatsMax = id.equals("settleChild") && status != 504 ? 3 : 0;
-        for (int repeats = 0; repeats < repeatsMax && answer.statusCode() == 504; repeats++) {
-            answer = send(operation.method(), path, key, sent);
-        }
+        HttpResponse<String> answer = id.equals("settleChild")
+                ? sendUntilNoElectionInterrupts(operation.method(), path, key, sent)
+                : send(operation.method(), path, key, sent);
         assertThat(answer.statusCode()).as("%s: %s", id, answer.body()).isEqualTo(status);
 
         JsonNode response = status < 400
@@ -117,6 +113,22 @@ final class ApiDescription {
                 .setOutputFormat(OutputFormat.Basic);
         OutputUnit result = Validator.create(JsonSchema.of(whole), options).validate(Json.decodeValue(json));
         return result.getValid() ? "" : result.toString();
+    }
+
+    /** A settlement waits seconds for its venue. A new leader rightly refuses a call that is so old, so the outcome is unknown. */
+    private HttpResponse<String> sendUntilNoElectionInterrupts(String method, String path, String key, String body)
+            throws Exception {
+        while (true) {
+            List<String> before = terms();
+            HttpResponse<String> answer = send(method, path, key, body);
+            if (answer.statusCode() != 504 || terms().equals(before)) {
+                return answer;
+            }
+        }
+    }
+
+    private List<String> terms() throws Exception {
+        return ApiClient.JSON.readTree(send("GET", "/v1/status", "", "").body()).findValuesAsText("term");
     }
 
     private HttpResponse<String> send(String method, String path, String key, String body) throws Exception {

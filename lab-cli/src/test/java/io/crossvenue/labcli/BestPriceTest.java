@@ -1,5 +1,6 @@
 package io.crossvenue.labcli;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -25,6 +26,13 @@ class BestPriceTest {
                 .asText();
         terminal.await("explain " + id + " --as operator", "acknowledged " + id);
         return id;
+    }
+
+    /** A slow commit or an election can abandon a child before it leaves. */
+    private List<String> statesOfSentChildren(String id) throws Exception {
+        return terminal.json("explain " + id).at("/order/children").findValuesAsText("state").stream()
+                .filter(state -> !state.equals("abandoned"))
+                .toList();
     }
 
     @Test
@@ -79,10 +87,11 @@ class BestPriceTest {
                 .path("orderId")
                 .asText();
         terminal.await("explain " + small, "paused (below-min-size)");
+        assertThat(terminal.json("explain " + small).at("/order/children")).isEmpty();
 
         terminal.ok("admin listing C3 alder --clear");
         terminal.await("explain " + small, "alder has it");
-        assertThat(terminal.json("explain " + small).at("/order/children")).hasSize(1);
+        assertThat(statesOfSentChildren(small)).containsExactly("working");
     }
 
     @Test
@@ -103,11 +112,12 @@ class BestPriceTest {
                 .path("orderId")
                 .asText();
         terminal.await("explain " + id, "paused (venues-halted)");
+        assertThat(terminal.json("explain " + id).at("/order/children")).isEmpty();
 
         CLUSTER.control("birch", "POST", "/events", Map.of("do", "undo"));
 
         terminal.await("explain " + id, "filled 10 of 10");
-        assertThat(terminal.json("explain " + id).at("/order/children")).hasSize(1);
+        assertThat(statesOfSentChildren(id)).containsExactly("filled");
     }
 
     @Test
@@ -140,6 +150,8 @@ class BestPriceTest {
             assertThat(terminal.ok("buy C12 100 0.70 --as T1 --pay-for-speed 0"))
                     .contains("at 0.50 net");
 
+            // Cedar may first count as busy, while its late answers come in.
+            terminal.await("quote buy C12 100 0.70 --as T1 --json", "too-slow");
             String id =
                     terminal.json("buy C12 100 0.70 --as T1").path("orderId").asText();
 

@@ -146,8 +146,8 @@ class HeldUpRequestsTest {
     @BeforeEach
     void chooseRouters() {
         CLUSTER.awaitReady();
-        paused = CLUSTER.follower();
         awake = CLUSTER.leader();
+        paused = CLUSTER.otherThan(awake);
     }
 
     @Test

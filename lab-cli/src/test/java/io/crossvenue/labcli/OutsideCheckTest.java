@@ -126,7 +126,7 @@ class OutsideCheckTest {
 
     private void loseTheMajority() throws IOException, InterruptedException {
         int leader = CLUSTER.leader();
-        int follower = CLUSTER.follower();
+        int follower = CLUSTER.otherThan(leader);
         CLUSTER.kill(leader);
         CLUSTER.kill(follower);
         long from = nowMicros();

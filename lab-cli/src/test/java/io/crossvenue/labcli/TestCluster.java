@@ -1,5 +1,8 @@
 package io.crossvenue.labcli;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import java.time.Instant;
+import java.time.Duration;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.crossvenue.client.ApiClient;
 import io.crossvenue.core.order.OrderIds;
@@ -42,7 +45,15 @@ public final class TestCluster implements BeforeAllCallback, AfterEachCallback, 
 
     private static final int LOG_LINES_SHOWN = 60;
 
+    /** Routers wait for an operator after 30 s without a majority. They count from their last contact, which is a little earlier. */
+    private static final Duration LONG_OUTAGE = Duration.ofSeconds(25);
+
     private final List<String> sets;
+    private final Set<Integer> down = new HashSet<>();
+
+    /** When a majority was first killed or paused, since the routers were last ready. */
+    private Instant majorityLostAt = Instant.MAX;
+
     private Path dir;
     private LocalCluster cluster;
 
@@ -105,8 +116,21 @@ public final class TestCluster implements BeforeAllCallback, AfterEachCallback, 
         return cluster.follower();
     }
 
+    /** The next router after this one. {@link #leader} and {@link #follower} can name the same, if an election comes between them. */
+    public int otherThan(int router) {
+        return (router + 1) % info().routers().size();
+    }
+
     public void kill(int router) {
+        noteDown(router);
         cluster.router(router).kill();
+    }
+
+    private void noteDown(int router) {
+        down.add(router);
+        if (down.size() > cluster.scenario().cluster().replicasOfEachShard() / 2 && majorityLostAt.equals(Instant.MAX)) {
+            majorityLostAt = Instant.now();
+        }
     }
 
     /** Leaves a router that is down as a restart of its machine would. */
@@ -115,6 +139,11 @@ public final class TestCluster implements BeforeAllCallback, AfterEachCallback, 
     }
 
     public void pause(int router, boolean on) {
+        if (on) {
+            noteDown(router);
+        } else {
+            down.remove(router);
+        }
         cluster.router(router).pause(on);
         // One thread takes the signal and stops the rest, which on a crowded machine can go on serving for a while.
         Path threads = Path.of("/proc", Long.toString(cluster.router(router).pid()), "task");
@@ -140,13 +169,17 @@ public final class TestCluster implements BeforeAllCallback, AfterEachCallback, 
     public void restart(int... routers) {
         for (int router : routers) {
             cluster.router(router).start();
+            down.remove(router);
         }
-        cluster.awaitReady();
+        awaitReady();
     }
 
-    /** Returns once every running router is ready, and the leader is in contact with every venue. */
+    /** Returns once every running router is ready, and the leader is in contact with every venue. It fails if they ask for an operator without cause. */
     public void awaitReady() {
-        cluster.awaitReady();
+        cluster.awaitReady(() -> assertThat(majorityLostAt)
+                .as("the routers wait for 'admin reopen', which only a long loss of the majority explains")
+                .isBefore(Instant.now().minus(LONG_OUTAGE)));
+        majorityLostAt = Instant.MAX;
     }
 
     /** Levels are written as {@code "0.50 60, 0.51 40"}. The routers see them a few milliseconds later. */

@@ -36,6 +36,26 @@ final class Browser implements AutoCloseable {
     /** It warns that Selenium's DevTools bindings are missing. These tests do not use them. */
     private static final Logger DEVTOOLS_LOG = Logger.getLogger("org.openqa.selenium.devtools");
 
+    /** Notes whether the router that served the page has failed one of its probes. */
+    private static final String WATCH_PROBES = """
+            {
+                const real = fetch;
+                window.ownRouterFailed = false;
+                window.fetch = async (url, options) => {
+                    if (url !== `${location.origin}/v1/status`) return real(url, options);
+                    try {
+                        const answer = await real(url, options);
+                        const text = await answer.text();
+                        ownRouterFailed ||= !answer.ok || !JSON.parse(text).serving;
+                        return new Response(text, answer);
+                    } catch (failure) {
+                        ownRouterFailed = true;
+                        throw failure;
+                    }
+                };
+            }
+            """;
+
     /** Chromium leaves a folder for its socket wherever its temporary files go. */
     private final Path scratch = Files.createTempDirectory("crossvenue-browser");
 
@@ -57,6 +77,7 @@ final class Browser implements AutoCloseable {
                 .withEnvironment(Map.of("TMPDIR", scratch.toString()))
                 .build();
         driver = new ChromeDriver(service, options);
+        driver.executeCdpCommand("Page.addScriptToEvaluateOnNewDocument", Map.of("source", WATCH_PROBES));
     }
 
     /** Says why it is false, because Maven does not show why a test was skipped. */
@@ -175,6 +196,11 @@ final class Browser implements AutoCloseable {
                 """, selector))
                 .as("cut or out of view: " + selector)
                 .isEqualTo(List.of()));
+    }
+
+    /** Whether the router that served this page has left a probe unanswered, or said that it was not serving. */
+    boolean ownRouterFailed() {
+        return (Boolean) run("return ownRouterFailed");
     }
 
     void back() {

@@ -1,5 +1,6 @@
 package io.crossvenue.labcli.console;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.openqa.selenium.Keys.ENTER;
 import static org.openqa.selenium.Keys.TAB;
@@ -51,12 +52,15 @@ abstract class ConsoleFixture {
         browser.sees("#book-name", contract + " YES");
     }
 
-    /** On a busy machine that router may not be serving at the first probe. The console then moves, and only a reload brings it back. */
-    private void awaitLiveOn(int router) {
+    /** On a busy machine that router may fail a probe. The console then moves, and only a reload brings it back. It must never leave a sound router. */
+    void awaitLiveOn(int router) {
         List<String> wanted = List.of("Live on router " + router);
         Browser.eventually(() -> {
             List<String> shown = browser.texts("#connection.good");
             if (!shown.isEmpty() && !shown.equals(wanted)) {
+                if (!browser.ownRouterFailed()) {
+                    throw new IllegalStateException("The console left router " + router + " for no cause: " + shown);
+                }
                 browser.reload();
             }
             assertThat(shown).isEqualTo(wanted);
@@ -130,6 +134,20 @@ abstract class ConsoleFixture {
     /** Newest first. */
     JsonNode savedOrders(int trader) {
         return cluster.call(0, "GET", "/v1/orders", cluster.key(trader), null).get("orders");
+    }
+
+    /** Waits until a child of the trader's newest order rests, and names its venue. On a slow machine, that child may not be the first. */
+    String restingVenue(int trader) {
+        List<String> venues = new ArrayList<>();
+        Browser.eventually(() -> {
+            savedOrders(trader)
+                    .at("/0/children")
+                    .valueStream()
+                    .filter(child -> child.path("state").asText().equals("working"))
+                    .forEach(child -> venues.add(child.path("venue").asText()));
+            assertThat(venues).isNotEmpty();
+        });
+        return venues.get(0);
     }
 
     JsonNode operate(String method, String path, Object body) {

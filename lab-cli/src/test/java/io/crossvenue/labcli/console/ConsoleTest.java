@@ -235,7 +235,7 @@ class ConsoleTest extends ConsoleFixture {
         openContract(0, CLUSTER.key(5), "C18");
         openContract(1, CLUSTER.key(5), "C18");
         browser.reload();
-        browser.sees("#connection", "Live on router 1");
+        awaitLiveOn(1);
 
         browser.click("#sign-out");
         browser.sees("#sign-in", "Your key");

@@ -39,7 +39,7 @@ class LostKeyTest extends ConsoleFixture {
         restBuy();
         browser.sees("#detail-body", "resting");
         browser.press("5000", TAB, "0.45");
-        CLUSTER.setBook(browser.texts(".timeline .venue").get(0), "C1", "", "0.35 50");
+        CLUSTER.setBook(restingVenue(trader), "C1", "", "0.35 50");
         browser.sees("#detail-body", "Filled");
 
         browser.press(ESCAPE, "a", TAB, "0.55", ENTER);

@@ -1,5 +1,6 @@
 package io.crossvenue.labcli.console;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.openqa.selenium.Keys.ARROW_DOWN;
 import static org.openqa.selenium.Keys.DELETE;
@@ -363,13 +364,12 @@ class MovedTargetTest extends ConsoleFixture {
 
     /** Returns the child's id, once the page offers to settle it. */
     private String loseAChildOn(String contract) {
-        CLUSTER.setBook("cedar", contract, "", "0.40 100");
+        offer("cedar", contract, "", "0.40 100");
         String key = CLUSTER.key(17);
         String order = rest(key, contract);
         browser.sees("#unknown tr:has(button):last-child", contract);
-        return CLUSTER.call(0, "GET", "/v1/orders/" + order, key, null)
-                .at("/children/0/id")
-                .asText();
+        JsonNode children = CLUSTER.call(0, "GET", "/v1/orders/" + order, key, null).path("children");
+        return children.get(children.size() - 1).path("id").asText();
     }
 
     private void settle(String childId) {

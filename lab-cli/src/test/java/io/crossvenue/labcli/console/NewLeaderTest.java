@@ -1,5 +1,6 @@
 package io.crossvenue.labcli.console;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import io.crossvenue.labcli.TestCluster;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -19,11 +20,13 @@ class NewLeaderTest extends ConsoleFixture {
     void aRejectingVenueDoesNotTurnGreenAndOneThatIsCutOffIsNotSaidToReportNoCash() {
         offer("alder", "C0", "", "0.40 1000");
         CLUSTER.control("alder", "PUT", "/faults", Map.of("reject", 1));
-        for (int order = 0; order < 10; order++) {
-            submit(0, "C0", "buy", 10, "0.50", "ioc", "alder");
-        }
         openOperations(CLUSTER.follower(), CLUSTER.info().operatorKey());
-        browser.sees("#venue-health tr", "alder", "Rejecting every child");
+        // Only the leader that saw the rejects says this, and a busy machine may elect another at any time.
+        Browser.eventually(() -> {
+            submit(0, "C0", "buy", 10, "0.50", "ioc", "alder");
+            assertThat(browser.texts("#venue-health tr"))
+                    .anySatisfy(row -> assertThat(row).contains("alder", "Rejecting every child"));
+        });
         browser.sees("#alerts tr", "alder has rejected");
         CLUSTER.control("birch", "POST", "/events", Map.of("do", "venueCut", "forSec", 600));
         int old = CLUSTER.leader();

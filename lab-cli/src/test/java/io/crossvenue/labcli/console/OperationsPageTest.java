@@ -26,7 +26,11 @@ class OperationsPageTest extends ConsoleFixture {
         int other = (leader + 1) % 3;
         int survivor = (leader + 2) % 3;
         openOperations(leader, CLUSTER.info().operatorKey());
-        browser.sees("#replicas tr", "0 " + leader + " Leader");
+        // Starting a browser can cost a busy machine an election.
+        Browser.eventually(() -> {
+            String row = "0 " + CLUSTER.leader() + " Leader";
+            assertThat(browser.texts("#replicas tr")).anyMatch(shown -> shown.contains(row));
+        });
 
         CLUSTER.kill(other);
         CLUSTER.kill(leader);

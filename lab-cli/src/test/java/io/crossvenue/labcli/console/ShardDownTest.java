@@ -120,7 +120,7 @@ class ShardDownTest extends ConsoleFixture {
         switchTrader(true);
         openOperations(1, CLUSTER.info().operatorKey());
         // Only a list that has been live can go stale.
-        browser.sees("#connection", "Live on router 1");
+        awaitLiveOn(1);
         kill(0);
         browser.sees("#kills-body", "Not known for shard 0");
         browser.click("[aria-label='Resume trader T3']");

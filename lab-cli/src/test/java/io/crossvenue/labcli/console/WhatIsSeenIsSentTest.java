@@ -330,7 +330,7 @@ class WhatIsSeenIsSentTest extends ConsoleFixture {
         openContract(0, key, "C15");
         restBuy();
         browser.sees(".timeline", "resting");
-        String venue = browser.texts(".timeline .venue").get(0);
+        String venue = restingVenue(trader);
 
         CLUSTER.control(venue, "POST", "/events", Map.of("do", "venueCut"));
         browser.click("#cancel");

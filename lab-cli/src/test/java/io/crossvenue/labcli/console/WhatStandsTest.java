@@ -1,5 +1,6 @@
 package io.crossvenue.labcli.console;
 
+import org.junit.jupiter.api.AfterEach;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.openqa.selenium.Keys.ENTER;
 import static org.openqa.selenium.Keys.ESCAPE;
@@ -19,6 +20,11 @@ class WhatStandsTest extends ConsoleFixture {
 
     WhatStandsTest() {
         super(CLUSTER);
+    }
+
+    @AfterEach
+    void undoFaults() {
+        CLUSTER.info().venues().forEach(venue -> CLUSTER.control(venue.name(), "POST", "/events", Map.of("do", "undo")));
     }
 
     @Test
@@ -61,12 +67,13 @@ class WhatStandsTest extends ConsoleFixture {
         openContract(0, CLUSTER.key(2), "C3");
         browser.click(ORDER);
         browser.sees(".timeline", "resting");
-        halt(browser.texts(".timeline .venue").get(0));
+        halt(restingVenue(2));
 
         CLUSTER.call(0, "PATCH", "/v1/orders/" + id, CLUSTER.key(2), Map.of("limit", "0.20"));
 
         browser.sees("#detail-body", "paused", "has halted", "Changing to 100 at 0.20");
         browser.sees(ORDER, "Amending");
+        undoFaults();
         browser.sees(ORDER, "0.2000 GTC Working");
         // Queries about a resting child would keep its venue's round trip fresh for another test.
         CLUSTER.call(0, "DELETE", "/v1/orders/" + id, CLUSTER.key(2), null);
@@ -86,6 +93,7 @@ class WhatStandsTest extends ConsoleFixture {
 
         browser.sees("#preview-body", "It would not rest now");
         browser.sees("#tops li", "cedar Halted");
+        undoFaults();
         browser.sees("#preview-body", "It would rest on a venue");
         assertThat(savedOrders(3)).isEmpty();
     }
@@ -103,9 +111,10 @@ class WhatStandsTest extends ConsoleFixture {
         browser.press(ESCAPE, "b20", TAB, "0.30");
         browser.sees("#preview-body", "It would rest on a venue");
 
-        CLUSTER.control("birch", "POST", "/events", Map.of("do", "venueCut", "forSec", 20));
+        CLUSTER.control("birch", "POST", "/events", Map.of("do", "venueCut"));
 
         browser.sees("#preview-body", "none of its venues is in contact");
+        undoFaults();
         browser.sees("#preview-body", "It would rest on a venue");
     }
 
@@ -154,7 +163,7 @@ class WhatStandsTest extends ConsoleFixture {
     }
 
     private void halt(String venue) {
-        CLUSTER.control(venue, "POST", "/events", Map.of("do", "venueHalt", "forSec", 20));
+        CLUSTER.control(venue, "POST", "/events", Map.of("do", "venueHalt"));
         Browser.eventually(
                 () -> assertThat(operate("GET", "/v1/admin/health", null).findValuesAsText("selfHalted"))
                         .contains("true"));

@@ -59,7 +59,7 @@ class CutOffRouterTest {
     @Test
     void anEngineLeavesARouterThatIsCutOffAndCancelsOnTheNext() throws Exception {
         int cutOff = cluster.follower();
-        List<Integer> ports = Stream.of(cutOff, cluster.leader())
+        List<Integer> ports = Stream.of(cutOff, cluster.otherThan(cutOff))
                 .map(router -> cluster.info().routers().get(router).fixPort())
                 .toList();
         try (QuickFixClient engine = new QuickFixClient("T1", cluster.key(1), ports.get(0), ports.get(1), "")) {

@@ -30,7 +30,7 @@ class DropCopyTest {
             terminal.await("book C" + n, "alder 0.50");
         }
         int killed = CLUSTER.leader();
-        int spare = CLUSTER.follower();
+        int spare = CLUSTER.otherThan(killed);
         try (QuickFixClient engine = new QuickFixClient("audit", key, port(killed), port(spare), "")) {
             terminal.ok("buy C9 5 0.20 --tif gtc --as T5");
             engine.expect("150=0|55=C9|448=T5");

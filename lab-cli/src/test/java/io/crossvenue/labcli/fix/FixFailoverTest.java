@@ -23,7 +23,7 @@ class FixFailoverTest {
     @Test
     void anotherEngineTradesThroughTheDeathOfItsRouterAndBooksEveryFillOnce() throws Exception {
         int leader = cluster.leader();
-        int spare = cluster.follower();
+        int spare = cluster.otherThan(leader);
         try {
             for (int trader = 0; trader < SETTINGS.size(); trader++) {
                 engines.add(new QuickFixClient(

@@ -115,9 +115,17 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Waits until every running router is caught up and serving, and every shard is in contact with every venue. It gives the word that a long outage needs. */
     public void awaitReady() {
+        awaitReady(() -> {});
+    }
+
+    /** @param beforeReopening may throw, to withhold that word */
+    public void awaitReady(Runnable beforeReopening) {
         if (poll(START_WITHIN, () -> {
                     List<JsonNode> statuses = statuses();
-                    reopenIfAsked(statuses);
+                    if (statuses.stream().anyMatch(LocalCluster::asksForReopen)) {
+                        beforeReopening.run();
+                        reopenIfAsked(statuses);
+                    }
                     return Optional.of(statuses).filter(this::allReady);
                 })
                 .isEmpty()) {
@@ -223,7 +231,7 @@ public final class LocalCluster implements AutoCloseable {
     /** Plays the operator who runs {@code admin reopen}, if one of these statuses asks for that. Returns whether one did. */
     boolean reopenIfAsked(List<JsonNode> statuses) {
         Optional<JsonNode> asking = statuses.stream()
-                .filter(status -> status.path("awaitsReopen").asBoolean())
+                .filter(LocalCluster::asksForReopen)
                 .findFirst();
         asking.ifPresent(status -> calls.start(
                         "POST", url(status.path("id").asInt()) + "/v1/admin/reopen", operatorKey(), null)
@@ -231,6 +239,10 @@ public final class LocalCluster implements AutoCloseable {
                 .exceptionally(askedAgainNextTime -> null)
                 .join());
         return asking.isPresent();
+    }
+
+    private static boolean asksForReopen(JsonNode status) {
+        return status.path("awaitsReopen").asBoolean();
     }
 
     String url(int router) {
