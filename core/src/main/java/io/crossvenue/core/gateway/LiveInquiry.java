@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 public final class LiveInquiry extends SideInquiry {
     private static final long ASK_EVERY_NS = 250 * Time.MILLIS;
 
-    /** The operator's call has not timed out by then. */
-    private static final long PATIENCE_NS = 3_000 * Time.MILLIS;
+    /** The operator's call waits this much longer than other calls do. */
+    public static final long PATIENCE_NS = 3_000 * Time.MILLIS;
 
     /** A venue is out of reach once it has been logged out and silent for this long. A new leader has logged on by then. */
     private static final long OUT_OF_REACH_NS = 2_500 * Time.MILLIS;

@@ -1,5 +1,6 @@
 package io.crossvenue.router.front;
 
+import io.crossvenue.core.gateway.LiveInquiry;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.Refusal.Kind;
 import io.crossvenue.core.RefusalCode;
@@ -71,6 +72,11 @@ final class LeaderCalls {
 
         boolean isCancel() {
             return cancels(envelope.call());
+        }
+
+        /** A leader asks the venue before it proposes a settlement. */
+        long patienceNs() {
+            return PATIENCE_NS + (envelope.call() instanceof Call.SettleByHand ? LiveInquiry.PATIENCE_NS : 0);
         }
 
         void complete(Notice notice) {
@@ -304,6 +310,7 @@ final class LeaderCalls {
         checking = false;
         List<Pending<?>> late = pending.values().stream()
                 .takeWhile(call -> givenUp() || loop.nowNs() - call.sinceNs > PATIENCE_NS)
+                .filter(call -> givenUp() || loop.nowNs() - call.sinceNs > call.patienceNs())
                 .toList();
         late.forEach(call -> giveUp(
                 call,
