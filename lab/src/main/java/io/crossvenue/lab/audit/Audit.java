@@ -101,7 +101,7 @@ public final class Audit {
 
         listener.timed(run.timedFrom(), run.timedUntil());
         Figures figures = new Figures(run, listener);
-        Orphans orphans = new Orphans(options, violations);
+        Orphans orphans = new Orphans(run, options, violations);
         byKey.drain(new Submits(byOrder, figures, orphans, violations)::join);
 
         Promises promises = new Promises(run, options, violations);

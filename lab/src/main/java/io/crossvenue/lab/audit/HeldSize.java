@@ -109,7 +109,7 @@ final class HeldSize {
         Spans life = Spans.of(submit.t, t);
         Spans since = Spans.of(stopsAt, t).without(run.outages.commitsHeld(submit));
         return since.length() > STOPS_WITHIN_MICROS + 2 * run.outages.jitterMicros()
-                && run.outages.faultless(submit, life) == life.length()
+                && run.outages.steady(submit, life)
                 && holder.parent.children.stream().noneMatch(child -> child.sentAt() > t);
     }
 

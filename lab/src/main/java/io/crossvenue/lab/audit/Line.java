@@ -236,6 +236,8 @@ final class Line {
         SUBMIT,
         ACK,
         REFUSED,
+        /** The trader stopped repeating a submit, since a repeat was refused. An earlier attempt had no answer. */
+        IN_DOUBT,
         CANCEL_DUE,
         REPORT,
         CHILD,

@@ -7,15 +7,18 @@ import java.util.Map;
 
 /**
  * Orders that left traces but were never acknowledged. Each needs a submit of its own whose outcome stayed unknown, and
- * whose terms its children kept to.
+ * whose terms its children kept to. Even then, its trader's stream should have told of it. Only the simulator's
+ * traders surely have a cursor to resume it from.
  */
 final class Orphans {
     private final List<Line> unknown = new ArrayList<>();
     private final IdentityHashMap<Line, Parent> explained = new IdentityHashMap<>();
+    private final RunFacts run;
     private final Audit.Options options;
     private final Violations violations;
 
-    Orphans(Audit.Options options, Violations violations) {
+    Orphans(RunFacts run, Audit.Options options, Violations violations) {
+        this.run = run;
         this.options = options;
         this.violations = violations;
     }
@@ -29,6 +32,8 @@ final class Orphans {
         if (!claim(orphan, new IdentityHashMap<>())) {
             String trace = orphan.children.isEmpty() ? "a report" : "child " + orphan.children.get(0);
             violations.add("orphan", orphan.id + " was never acknowledged, yet there is " + trace);
+        } else if (run.outages.complete() && !orphan.children.isEmpty() && orphan.children.get(0).order.t < run.heardUntil()) {
+            violations.add("order-untold", "a venue got " + orphan.children.get(0) + ", and no trader heard of its order");
         }
     }
 

@@ -25,6 +25,8 @@ final class Outages {
     private static final long SECOND_MICROS = 1_000_000;
 
     private final Spans failovers = new Spans();
+    private final Spans stalls = new Spans();
+    private final Spans afterStalls = new Spans();
     private final Spans switches = new Spans();
     private final Spans mostWereSlow = new Spans();
     private final Map<String, Spans> withoutMajority = new HashMap<>();
@@ -40,11 +42,11 @@ final class Outages {
     private final Map<List<String>, NavigableMap<Long, Long>> feedsHeld = new HashMap<>();
 
     private final Map<String, Spans> stranded = new HashMap<>();
+    private final Map<String, Long> clocksInDoubtFrom = new HashMap<>();
     private final Map<String, Long> storedAt = new HashMap<>();
     private final Set<String> breached = new HashSet<>();
     private boolean complete;
     private long jitterMicros;
-    private long clocksInDoubtFrom = Spans.FOR_EVER;
 
     /** Takes a line of the simulator's record. */
     void read(LineFields fields) {
@@ -55,10 +57,14 @@ final class Outages {
                 jitterMicros = fields.whole("jitterMicros", 0);
             }
             case "fault" -> failovers.add(t, t + FAILOVER_MICROS);
+            case "routerStalled" -> {
+                stalls.add(fields.whole("from", 0), t + jitterMicros);
+                afterStalls.add(t, t + FAILOVER_MICROS);
+            }
             case "killSwitch" -> switches.add(t, Spans.FOR_EVER);
             case "breached" -> breached.add(fields.text("orderId"));
             case "mostWereSlow" -> mostWereSlow.add(t, Spans.FOR_EVER);
-            case "clocksInDoubt" -> clocksInDoubtFrom = Math.min(clocksInDoubtFrom, t);
+            case "clocksInDoubt" -> clocksInDoubtFrom.merge(fields.textOrEmpty("shard"), t, Math::min);
             case "noMajority" -> addSpan(withoutMajority, fields);
             case "slowClocks" -> addSpan(slowClocks, fields);
             case "heldUp" -> of(heldUp, fields.text("venue")).add(fields.whole("from", 0), t + jitterMicros);
@@ -108,10 +114,16 @@ final class Outages {
         return complete
                 ? withRightClocks(submit, time)
                         .without(failovers)
+                        .without(stalls)
                         .without(wireStalled(submit))
                         .without(of(withoutMajority, submit.shard))
                         .length()
                 : 0;
+    }
+
+    /** Whether all of this time was faultless, and none of it soon after a stall, which upsets a router's measures of its venues. */
+    boolean steady(Line submit, Spans time) {
+        return faultless(submit, time.without(afterStalls)) == time.length();
     }
 
     /** How much of this time the order's shard was sending new orders to the venue. Call it once all are added. */
@@ -183,9 +195,9 @@ final class Outages {
         return of(stranded, trader).without(Spans.of(0, storedAt.getOrDefault(orderId, Spans.FOR_EVER)));
     }
 
-    /** Whether the log's time may be wrong by then. It never goes back, so a fast clock's error lasts. */
-    boolean clocksInDoubtBy(long t) {
-        return clocksInDoubtFrom <= t;
+    /** Whether the time of the order's shard may be wrong by then. It never goes back, so a fast clock's error lasts. */
+    boolean clocksInDoubtBy(Line submit, long t) {
+        return clocksInDoubtFrom.getOrDefault(submit.shard, Spans.FOR_EVER) <= t;
     }
 
     boolean killSwitchBy(long t) {

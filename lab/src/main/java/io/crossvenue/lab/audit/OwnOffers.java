@@ -82,7 +82,7 @@ final class OwnOffers {
         long from = Math.min(miss.from(), child.sentAt() - miss.feedMicros());
         Standing since = prices.standing(miss.side(), from, miss.until());
         Spans time = Spans.of(from, miss.until());
-        boolean watched = run.outages.faultless(miss.submit(), time) == time.length()
+        boolean watched = run.outages.steady(miss.submit(), time)
                 && !run.venue(miss.side().venue()).unsteady.meets(from, miss.until());
         return since != null && watched ? Math.max(0, since.others() - since.left()) : 0;
     }

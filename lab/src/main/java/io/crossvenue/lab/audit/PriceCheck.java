@@ -25,6 +25,7 @@ final class PriceCheck {
     private final Violations violations;
     private final PriceExcuses excuses;
     private final SizeCaps caps;
+    private final QueryLines queries;
     private final BestPrices prices;
 
     private final List<Miss> doubtful = new ArrayList<>();
@@ -45,6 +46,7 @@ final class PriceCheck {
         prices = run.bestPrices;
         excuses = new PriceExcuses(run, prices);
         caps = new SizeCaps(run);
+        queries = new QueryLines(run);
     }
 
     void add(Parent parent) {
@@ -54,6 +56,7 @@ final class PriceCheck {
         Line submit = parent.submit;
         excuses.add(parent);
         caps.add(parent);
+        queries.add(parent);
         Line ending = parent.ending();
         if (submit == null || ending == null || !submit.ioc || !couldChoose(parent, submit, ending.t)) {
 
@@ -101,7 +104,7 @@ final class PriceCheck {
         return submit.workFor != 0
                 && !parent.settledByHand()
                 && !run.outages.killSwitchBy(endedAt)
-                && run.outages.faultless(submit, life) == life.length();
+                && run.outages.steady(submit, life);
     }
 
     /** Size that the order left unfilled is a loss, even at its very limit, unless it is less than the venue's step. */
@@ -141,7 +144,7 @@ final class PriceCheck {
 
     /** The order's fills. Size that was tied up counts as filled at the price that it was sent for, whatever came of it later. */
     private List<Choice> choices(Miss miss) {
-        TiedSize tied = new TiedSize(run, miss.parent, miss.submit, run.venue(miss.side.venue()));
+        TiedSize tied = new TiedSize(run, queries, miss.parent, miss.submit, run.venue(miss.side.venue()));
         List<Choice> choices = new ArrayList<>();
         tied.children(miss.parent.filled() < miss.submit.size)
                 .forEach(child -> choices.add(new Choice(unfilledPart(child), child.sentAt())));

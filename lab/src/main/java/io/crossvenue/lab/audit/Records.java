@@ -75,6 +75,7 @@ final class Records {
                     byKey.add(ack);
                 }
                 case "refused" -> byKey.add(keyed(Kind.REFUSED, fields));
+                case "inDoubt" -> byKey.add(keyed(Kind.IN_DOUBT, fields));
                 case "cancel" -> byKey.add(keyed(Kind.CANCEL_DUE, fields));
                 case "report" -> byOrder.add(report(fields));
                 case "end" -> run.tradersLeft(fields.whole("t", 0));

@@ -111,7 +111,7 @@ final class ReleaseCheck {
             long used = step.size + (!fills && untaken.contains(step.id) ? filledByElders(parent, step) : filled);
             filled = fills ? used : filled;
             long due = mostDue(submit, beganBy, step.t);
-            if (used > due && !run.outages.clocksInDoubtBy(step.t)) {
+            if (used > due && !run.outages.clocksInDoubtBy(submit, step.t)) {
                 violations.add(
                         "slice-early",
                         "%s had filled or sent %s by t=%d, when at most %s was due"

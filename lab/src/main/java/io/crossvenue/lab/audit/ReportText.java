@@ -24,8 +24,8 @@ final class ReportText {
         row(
                 out,
                 "Traffic",
-                "%,.1f parents/s, %,d book updates/s, %,d refused"
-                        .formatted(report.parentsPerSec(), report.updatesPerSec(), report.refused()));
+                "%,.1f parents/s, %,d book updates/s, %,d refused, %,d with no known outcome"
+                        .formatted(report.parentsPerSec(), report.updatesPerSec(), report.refused(), report.counts().get("unknownOutcome")));
         row(
                 out,
                 "Filled",

@@ -38,11 +38,13 @@ final class Submits {
             return;
         }
         boolean refused = false;
+        boolean inDoubt = false;
         List<String> orderIds = new ArrayList<>(1);
         for (Line line : lines) {
             switch (line.kind) {
                 case SUBMIT -> checkSameTerms(submit, line);
                 case REFUSED -> refused = true;
+                case IN_DOUBT -> inDoubt = true;
                 case CANCEL_DUE -> submit.cancelAt = submit.cancelAt == Line.NEVER ? line.t : submit.cancelAt;
                 default -> {
                     submit.ackedAt = orderIds.isEmpty() ? line.t : submit.ackedAt;
@@ -54,6 +56,9 @@ final class Submits {
         }
         if (orderIds.isEmpty()) {
             figures.addUnacknowledged(submit, refused);
+            if (!refused && !inDoubt) {
+                violations.add("no-outcome", submit.key + " was neither acknowledged nor refused");
+            }
             if (!refused) {
                 orphans.mayBeExplainedBy(submit);
             }

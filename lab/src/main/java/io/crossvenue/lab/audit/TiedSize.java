@@ -10,11 +10,13 @@ import java.util.List;
 final class TiedSize {
 
     private final RunFacts run;
+    private final QueryLines queries;
     private final Parent parent;
     private final long lastSendAt;
 
     /** {@code other} is the venue that the size did not go to. */
-    TiedSize(RunFacts run, Parent parent, Line submit, VenueFacts other) {
+    TiedSize(RunFacts run, QueryLines queries, Parent parent, Line submit, VenueFacts other) {
+        this.queries = queries;
         this.run = run;
         this.parent = parent;
         long until = submit.workFor == Line.NEVER ? submit.ackedAt + submit.worksFor() : submit.tradesUntil();
@@ -74,7 +76,7 @@ final class TiedSize {
             return child.order.t + venue.statusLagAt(child.order.t) + roundTrips * venue.roundTripMicros();
         } else if (done.reason.equals("unavailable")) {
             // That reject leaves the outcome open, so only a query can tell.
-            return done.t + venue.statusLagAt(done.t) + venue.roundTripMicros();
+            return queries.turnAt(child, done.t + venue.statusLagAt(done.t)) + venue.roundTripMicros();
         }
         long withheld = parent.requests(Line.Kind.WITHHELD, child.order.id).size();
         long ifAskedPromptly = done.t + (1 + 2 * withheld) * venue.answerMicros();

@@ -130,6 +130,11 @@ final class VenueFacts {
         }
     }
 
+    /** The time between one shard's queries when it sends all that it may. It is 0 if there is no limit. */
+    long queryGapMicros(long shards) {
+        return shards * SECOND_MICROS / Math.max(1, highestLimitPerSec);
+    }
+
     private static int inLastSecond(Deque<Long> times, long t) {
         times.add(t);
         while (times.element() <= t - SECOND_MICROS) {

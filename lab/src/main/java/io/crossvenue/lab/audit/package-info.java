@@ -28,7 +28,7 @@
  *       counts once the router has had a second to act on it, or ten to hear of it.
  *   <li><b>{@code display-exceeded}:</b> More than an order's {@code displaySize} rested at one time.
  *   <li><b>{@code slice-early}:</b> A child or a fill took an order past the slices that could have been due. An order is not
- *       judged once the simulator has left a shard with a wrong clock and no majority of right ones.
+ *       judged once the simulator has left its shard with a wrong clock and no majority of right ones.
  *   <li><b>{@code stop-early}:</b> A stop triggered, although since its submit some venue had always shown another
  *       firm's price that was short of it, or none had shown one that reached it. Only the eight busiest contracts are
  *       judged. A venue counts once its feed has had 100 ms to spare, and 2 s more on real processes. While a lost packet
@@ -41,6 +41,9 @@
  *       late, with no excuse, or was later unknown to a router.
  *   <li><b>{@code orphan}, {@code refused-yet-saved}:</b> An order exists that no submit explains, or whose submit was
  *       refused.
+ *   <li><b>{@code no-outcome}:</b> No attempt of a submit was ever acknowledged or refused.
+ *   <li><b>{@code order-untold}:</b> In the simulator, a submit was left in doubt, its order reached a venue, and the trader had not heard of it
+ *       after 10 s.
  *   <li><b>{@code key-has-two-orders}, {@code order-has-two-keys}:</b> A repeat made a second order, or two submits got
  *       one id.
  *   <li><b>{@code bad-record}, {@code vacuous}:</b> A line is malformed, or nothing was acknowledged or filled.
@@ -67,6 +70,7 @@
  *       the venue is short of queries.
  *   <li>In the simulator, the beginning or end of a router's fault explains 3 s, but not 750 ms in which the shard sent
  *       new orders to that venue.
+ *   <li>In the simulator, a router's stall as it read its clock explains only its own length, unless an election followed.
  *   <li>In the simulator, a shard with no majority, or with a slow clock and no majority of right ones, explains that
  *       time and 3 s more.
  *   <li>In the simulator, a stall of a leader's wire thread explains its own length, for that shard.
@@ -115,7 +119,8 @@
  * message limit. Size that was out with a child until the other venue could no longer be reached counts as filled at
  * that child's price. If the order ended short, no earlier child may have missed there, unless this one was held up. A lost
  * child is out for a round trip on an {@code ordered} venue, and for two and the status lag on a {@code deadline} one.
- * After a vague reject, a child is out until a query could answer. Only the simulator knows all of those, so real runs
+ * After a vague reject, a child is out until a query could answer. That query may wait for the venue's limit, but only
+ * behind first queries about older children. Only the simulator knows all of those, so real runs
  * are not judged. {@code BestSplitTest} compares whole splits with a search of every one.
  */
 package io.crossvenue.lab.audit;

@@ -260,6 +260,9 @@ final class ClientOrder {
         @Override
         public void refused(String reason) {
             inDoubt--;
+            if (submitting() && inDoubt > 0) {
+                floor.record().inDoubt(floor.now(), order, reason);
+            }
             giveUp();
             if (orderId == null && inDoubt == 0) {
                 recordRefusal(reason);

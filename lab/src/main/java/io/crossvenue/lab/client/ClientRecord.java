@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>{@code submit}: {@code key, side, contract, size, limit, timeInForce, timed, shard, via, sent}; perhaps
  *       {@code expireAt, workForMs, venues, displaySize, sliceMs, stopPrice,
  *       reduceOnly, account, burst}. Its {@code t} is when it was due.
- *   <li>{@code ack}, {@code refused}, {@code retry}, {@code cancel}: {@code key}, with {@code orderId} or
+ *   <li>{@code ack}, {@code refused}, {@code inDoubt}, {@code retry}, {@code cancel}: {@code key}, with {@code orderId} or
  *       {@code reason}.
  *   <li>{@code report}: {@code orderId, status, filled}, and {@code asked} if it answers a request that began then.
  *       Where they apply: {@code corrections} (how many), {@code unconfirmed} (how many of those take back an
@@ -120,6 +120,11 @@ public final class ClientRecord {
 
     void refused(long t, PlannedOrder order, String reason) {
         begin(t, "refused").key(order).text("reason", reason).end();
+    }
+
+    /** A repeat was refused for this reason, so the trader stops repeating, although another attempt may have been saved. */
+    void inDoubt(long t, PlannedOrder order, String reason) {
+        begin(t, "inDoubt").key(order).text("reason", reason).end();
     }
 
     /** The submit is about to be sent again, for this reason. */

@@ -33,9 +33,11 @@ import java.util.stream.Stream;
  *   <li>{@code noMajority}, {@code slowClocks}: {@code shard, from}. Until now, the shard had no majority that was sound
  *       and linked, leaving out a router in its {@link Displacement}; or it had a slow clock, and no majority of right ones.
  *   <li>{@code mostWereSlow}: by now, as many clocks have been slow as make a shard's majority.
- *   <li>{@code clocksInDoubt}: for the first time, a shard has a wrong clock, and no majority of right ones.
+ *   <li>{@code clocksInDoubt}: {@code shard}. For the first time, the shard has a wrong clock, and no majority of right ones.
  *   <li>{@code heldUp}: {@code venue, from}. Until now, some router was paused, or cut off from the venue.
  *   <li>{@code venueStalled}: {@code venue, from}. Until now, the venue's process stood still, which its own record cannot show.
+ *   <li>{@code routerStalled}: {@code from}. Until now, a router stood still as it read its clock. That is a {@code fault}
+ *       only if an election follows.
  *   <li>{@code wireStalled}, {@code ordersHeld}, {@code feedHeld}, {@code commitsHeld}: see {@link Holdups}.
  *   <li>{@code stranded}: {@code trader, from}. Until now, the trader was on a router in its {@link Displacement}, and some
  *       shard had no majority, so that no other router was ready.
@@ -55,10 +57,18 @@ final class FaultRecord {
     private final List<ObjectNode> lines = new ArrayList<>();
     private final Map<Spell, Long> spellsSince = new LinkedHashMap<>();
     private List<Object> state = List.of();
+    private List<Object> stateButForStalls = List.of();
+    private final Set<Incarnation> stalled = new HashSet<>();
+    private List<Long> termsAtLastStall = List.of();
+
+    /** When a stall last began or ended. */
+    private long lastStallAt;
+
     private List<SimRouter> displaced = List.of();
     private final Map<SimRouter, Integer> lossesSeen = new LinkedHashMap<>();
     private final Set<Replica> mustRecover = new HashSet<>();
     private final Set<Replica> couldRecover = new HashSet<>();
+    private final Set<Integer> clocksDoubted = new HashSet<>();
     private final Set<SimRouter> wereSlow = new HashSet<>();
     /** A machine stays here after its router has left it, since what it wrote into the cut link can still arrive. */
     private final Map<Machine, Set<Machine>> cutFromVenue = new LinkedHashMap<>();
@@ -70,7 +80,6 @@ final class FaultRecord {
     private long changedAt;
     private long lookedAt;
     private boolean switched;
-    private boolean clocksDoubted;
 
     private record Replica(int shard, SimRouter router) {}
 
@@ -93,16 +102,13 @@ final class FaultRecord {
         if (now - lookedAt < LOOK_EVERY_MICROS) {
             return;
         }
-        List<Object> newState = state();
+        noteFault(now);
+        List<Object> newState = state(Set.of());
         List<SimRouter> newDisplaced = cluster.displacements.stream()
                 .filter(displacement -> displacement.holdsAt(now))
                 .map(displacement -> displacement.router)
                 .toList();
-        boolean changed = !newState.equals(state);
-        if (changed || !newDisplaced.equals(displaced)) {
-            if (changed && !state.isEmpty()) {
-                line("fault", lookedAt);
-            }
+        if (!newState.equals(state) || !newDisplaced.equals(displaced)) {
             state = newState;
             displaced = newDisplaced;
             noteWhoMustRecover(now);
@@ -113,11 +119,10 @@ final class FaultRecord {
                         new Spell("noMajority", "shard", Integer.toString(shard)),
                         !hasMajority(voters(shard, replicas), replicas.size()));
                 follow(new Spell("slowClocks", "shard", Integer.toString(shard)), hasSlowClocks(replicas));
-                if (!clocksDoubted
-                        && lacksRightClocks(replicas)
-                        && replicas.stream().anyMatch(router -> router.skewMicros() != 0)) {
-                    clocksDoubted = true;
-                    line("clocksInDoubt", lookedAt);
+                if (lacksRightClocks(replicas)
+                        && replicas.stream().anyMatch(router -> router.skewMicros() != 0)
+                        && clocksDoubted.add(shard)) {
+                    line("clocksInDoubt", lookedAt).put("shard", Integer.toString(shard));
                 }
             }
             cluster.venues
@@ -141,6 +146,22 @@ final class FaultRecord {
         return wakingNs -> line("venueStalled", world.wallMicros() + wakingNs / 1_000)
                 .put("venue", venue)
                 .put("from", from);
+    }
+
+    /** The same for a router. One that is killed meanwhile never wakes, so the line first gives the longest stall. */
+    LongConsumer routerStalls(SimRouter router) {
+        long from = world.wallMicros();
+        Incarnation running = Objects.requireNonNull(router.running());
+        noteFault(from);
+        stalled.add(running);
+        termsAtLastStall = terms();
+        lastStallAt = from;
+        ObjectNode line = line("routerStalled", from + ClockStalls.STALL_MAX_NS / 1_000).put("from", from);
+        return wakingNs -> {
+            stalled.remove(running);
+            lastStallAt = world.wallMicros();
+            line.put("t", lastStallAt + wakingNs / 1_000);
+        };
     }
 
     void traderDialled(String trader, SimRouter router) {
@@ -178,14 +199,47 @@ final class FaultRecord {
         Files.write(file, lines.stream().map(ObjectNode::toString).toList());
     }
 
-    private List<Object> state() {
+    private void noteFault(long now) {
+        List<Object> newState = state(stalled);
+        if (!newState.equals(stateButForStalls) && !stateButForStalls.isEmpty()) {
+            line("fault", lookedAt);
+        }
+        stateButForStalls = newState;
+        if (now < lastStallAt + RECOVERY_MICROS && !terms().equals(termsAtLastStall)) {
+            line("fault", lastStallAt);
+            termsAtLastStall = terms();
+        }
+    }
+
+    /** The newest term of each shard. */
+    private List<Long> terms() {
+        return IntStream.range(0, cluster.shards())
+                .mapToObj(shard -> cluster.routers.stream()
+                        .map(SimRouter::running)
+                        .filter(Objects::nonNull)
+                        .flatMap(running -> running.front.replicas().stream())
+                        .filter(view -> view.shard() == shard)
+                        .mapToLong(view -> view.status().term())
+                        .max()
+                        .orElse(0))
+                .toList();
+    }
+
+    /** @param takenAsAwake the routers whose pause does not count */
+    private List<Object> state(Set<Incarnation> takenAsAwake) {
         List<Object> all = new ArrayList<>();
         all.add(cluster.placement().version());
         all.add(world.countOf(Trouble.HANDOVER));
         all.add(world.cutChanges());
         for (SimRouter router : cluster.routers) {
-            all.add(isSound(router) ? Objects.requireNonNull(router.running()) : router);
-            all.add(isPaused(router));
+            Incarnation running = router.running();
+            if (running != null && takenAsAwake.contains(running)) {
+                all.add(router.machine().disk().impaired() ? router : running);
+                all.add(running.host.starved());
+            } else {
+                all.add(isSound(router) ? Objects.requireNonNull(running) : router);
+                all.add(isPaused(router));
+            }
             all.add(router.losses());
             all.add(router.skewMicros());
         }

@@ -67,6 +67,9 @@ class EndCheckTest {
                 named(
                         "though a venue that it never used was away",
                         ends(ioc().simulated().away("birch", 10, 20_000), 20_000)),
+                named(
+                        "though a router had stalled for a moment",
+                        ends(ioc().simulated().fault(6_000, "routerStalled", "'from':5600000"), 8_600)),
                 named("its cancel came late to a slow venue", ends(cancelled(onSlowVenue(), 13_100, 15_400), 15_500)),
                 named(
                         "long after a slow venue had cancelled its child",
@@ -102,6 +105,9 @@ class EndCheckTest {
                         "paused for a child that never reached such a venue",
                         paused(ioc().venue(50, "elm", "query", "L-1", ""))),
                 named("settled long after such a loss", ends(lostOn("elm").simulated(), 50_000)),
+                named(
+                        "a router had stalled for as long",
+                        ends(ioc().simulated().fault(6_000, "routerStalled", "'from':5600000"), 8_400)),
                 named("in time", ends(ioc().simulated(), 8_000)),
                 named(
                         "within its time to work",

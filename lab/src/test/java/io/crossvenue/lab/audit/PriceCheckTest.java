@@ -11,7 +11,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Order L buys 100 at up to 0.53, from 5 s to 5.01 s. Birch shows an offer with a fee of a cent. */
 class PriceCheckTest {
@@ -123,6 +122,18 @@ class PriceCheckTest {
                 named("a far ordered venue needed one round trip for that", losesChildFarAway("ordered", 998)),
                 named("a query could have settled its vague reject in time", rejected("unavailable", 900)),
                 named("its vague reject waited while alder had queries to spare", queryWaits(500)),
+                named("its query waited while alder got three quarters of its limit", queryWaits(88)),
+                named(
+                        "its query waited behind a repeated one",
+                        queryWaits(66).venue(2_000, "alder", "query", "other5046", "")),
+                named(
+                        "its query was overtaken by one about a younger child",
+                        queryWaits(66)
+                                .order(5_001, "Y", 1)
+                                .child(5_004, "alder", "Y-1", 1)
+                                .done(5_005, "alder", "Y-1", "cancelled")
+                                .venue(5_050, "alder", "query", "Y-1", "")
+                                .report(5_051, "Y", "cancelled", 0)),
                 named("its child's reject needed no query", rejected("refused", 1_500)),
                 named("its lost child was for a worse price", losesChild("0.52", 100, 1_500)),
                 named("its lost child was for only part of it", losesChild("0.50", 99, 1_500)),
@@ -275,9 +286,6 @@ class PriceCheckTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the audit takes a query to be possible at once, whatever its venue's limit",
-            withExceptions = AssertionError.class)
     void soDoesAnOrderWhoseQueryWaitedForItsVenuesLimit() {
         assertThat(queryWaits(66).kinds(folder, Audit.Options.STRICT)).isEmpty();
     }

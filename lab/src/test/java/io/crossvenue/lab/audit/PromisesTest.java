@@ -130,7 +130,7 @@ class PromisesTest {
                 arguments(
                         "orphan",
                         oneGoodOrder()
-                                .submit(19, "b", 5)
+                                .inDoubt(19, "b", 5)
                                 .child(20, "elm", "M-1", 1)
                                 .child(20, "elm", "N-1", 1)),
                 arguments(
@@ -139,6 +139,14 @@ class PromisesTest {
                                 .submit(19, "b", 5)
                                 .client(19, "refused", "'key':'b'")
                                 .child(20, "elm", "M-1", 1)),
+                arguments("no-outcome", oneGoodOrder().submit(19, "b", 5)),
+                arguments(
+                        "order-untold",
+                        oneGoodOrder()
+                                .inDoubt(19, "b", 5)
+                                .child(20, "elm", "M-1", 1)
+                                .simulated()
+                                .client(10_100, "end", "'open':0")),
                 arguments("key-has-two-orders", oneGoodOrder().ack(16, "a", "M")),
                 arguments(
                         "order-has-two-keys",
@@ -178,7 +186,7 @@ class PromisesTest {
                 .report(27, "L", "working", 0) // the stream, which the read overtook
                 .child(23, "elm", "L-2", 40)
                 .done(2_000, "elm", "L-2", "rejected") // late, and never live
-                .submit(40, "unanswered", 5)
+                .inDoubt(40, "unanswered", 5)
                 .child(41, "elm", "M-1", 5);
 
         assertThat(kinds(records, Audit.Options.STRICT)).isEmpty();
@@ -187,8 +195,8 @@ class PromisesTest {
     @Test
     void anOrphanGivesWayWhenAnotherFitsOnlyItsSubmit() {
         RunRecords records = oneGoodOrder()
-                .submit(20, "large", 50)
-                .submit(21, "small", 5)
+                .inDoubt(20, "large", 50)
+                .inDoubt(21, "small", 5)
                 .child(22, "elm", "M-1", 5)
                 .child(23, "elm", "N-1", 50)
                 .fill(24, "elm", "N-1", 50, "0.50", "0");

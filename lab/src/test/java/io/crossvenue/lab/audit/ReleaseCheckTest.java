@@ -44,9 +44,7 @@ class ReleaseCheckTest {
                 .child(1_010, "alder", "W-1", 25)
                 .fill(1_011, "alder", "W-1", 25, "0.50", "0")
                 .child(atMs, "alder", "W-2", size);
-        if (wrongClocks) {
-            run.fault(2_000, "clocksInDoubt", "'shard':0");
-        }
+        run.fault(2_000, "clocksInDoubt", wrongClocks ? "'shard':0" : "'shard':1");
 
         assertThat(kinds(run)).isEqualTo(broken ? List.of("slice-early") : List.of());
     }

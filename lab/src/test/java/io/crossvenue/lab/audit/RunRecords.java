@@ -39,6 +39,11 @@ final class RunRecords {
                         .formatted(key, size, more));
     }
 
+    /** Submitted, and given up although an attempt had no answer. */
+    RunRecords inDoubt(long ms, String key, long size) {
+        return submit(ms, key, size).client(ms, "inDoubt", "'key':'%s'".formatted(key));
+    }
+
     RunRecords ack(long ms, String key, String orderId) {
         return client(ms, "ack", "'key':'%s','orderId':'%s'".formatted(key, orderId));
     }

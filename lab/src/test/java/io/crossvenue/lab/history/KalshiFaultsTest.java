@@ -1,5 +1,8 @@
 package io.crossvenue.lab.history;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import io.crossvenue.venuekalshi.wire.KalshiJson;
+import java.util.concurrent.atomic.AtomicReference;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.adapter.OrderSession;
@@ -441,6 +444,29 @@ class KalshiFaultsTest {
         assertThat(routers.order("resting").isFinal()).isTrue();
         assertThat(routers.childrenAtVenue()).isOne();
         assertThat(kills(routers.leader())).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "the first read that shows a cancel is final", withExceptions = AssertionError.class)
+    void aChildThatReadsShowAsCancelledAndThenAsRestingIsCancelled() {
+        AtomicReference<String> endedAt = new AtomicReference<>("");
+        restartVenueBehind(answer -> endedAt.get().isEmpty()
+                ? answer
+                : answer.replace("\"status\":\"resting\"", "\"status\":\"canceled\"")
+                        .replaceAll("(\"last_update_time\":\")[^\"]+", "$1" + endedAt.get()));
+        routers.rest("resting");
+        routers.runFor(1_000);
+
+        endedAt.set(KalshiJson.timeText(routers.world.wallMicros()));
+        routers.play(new VenueEvent.Cut(0.5));
+        routers.play(new VenueEvent.FeedFreeze(0.5));
+        routers.runFor(3_000);
+        routers.ask(front -> front.cancel(Routers.ANN, new OrderRef.ByKey(Routers.key("resting"))));
+        endedAt.set("");
+        routers.runFor(30_000);
+
+        assertThat(routers.liveAtVenue()).isZero();
+        assertThat(routers.order("resting").isFinal()).isTrue();
     }
 
     /** A lost child has its group triggered. A child that is made just then is refused, and its order sends another. */

@@ -67,6 +67,24 @@ class FaultRecordTest {
         assertThat(Files.readString(file).contains(untilTheEnd)).isEqualTo(lost);
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, 400, false", "true, 5, false", "true, 400, true"})
+    void aStallAtAClockIsAFaultOnlyIfAnElectionFollows(boolean leads, long millis, boolean fault, @TempDir Path folder)
+            throws IOException {
+        watchFor(5_000);
+        Path file = folder.resolve("faults.jsonl");
+        faults.writeTo(file);
+        int before = Files.readAllLines(file).size();
+        SimRouter router = cluster.routers.get((cluster.routers.indexOf(cluster.leader(0)) + (leads ? 0 : 1)) % 3);
+
+        router.running().host.pauseFor(Duration.ofMillis(millis), faults.routerStalls(router));
+        watchFor(2_000);
+
+        faults.writeTo(file);
+        assertThat(Files.readAllLines(file).stream().skip(before).anyMatch(line -> line.contains("\"fault\"")))
+                .isEqualTo(fault);
+    }
+
     @Test
     void theStopOfAnOldMachineThatReachedNoPeerExcusesNothing(@TempDir Path folder) throws IOException {
         watchFor(5_000);
