@@ -5,7 +5,7 @@ None of these failures was an overfill, a repeated child or a fill past a limit.
 ## Before the last fixes
 
 Of seeds 920001 to 922000, 1,997 passed on `1a0035f7` with one fix to the search for forgotten shards.
-Seeds 921661 and 921671 [kept the desk shut](bugs/lost-child-keeps-the-desk-shut.md), which is fixed. Seed 921598 is [a false alarm of the audit](bugs/audit-ignores-a-query-limit.md), and still fails.
+Seeds 921661 and 921671 [kept the desk shut](bugs/lost-child-keeps-the-desk-shut.md), which is fixed. Seed 921598 is [a false alarm of the audit](bugs/audit-ignores-a-query-limit.md), which has since been fixed.
 
 ## On the final code
 

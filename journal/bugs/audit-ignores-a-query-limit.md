@@ -1,6 +1,6 @@
 # The audit ignores a venue's limit on queries
 
-**Open.** It is a false alarm of the audit. The router was right, and no wrong trade was made.
+**Fixed.** It was a false alarm of the audit. The router was right, and no wrong trade was made.
 
 At `810f464c`, campaign seed 921598 fails with `price-passed-over`. A sale of 131, with 400 ms to work, filled nothing while birch bid for 143 at 0.69.
 
@@ -26,11 +26,11 @@ The first guess was the hung disk or the router that was cut from its venues. Th
 
 It excuses size that stays with a child until the other venue is out of reach, which here was 3.824. But `TiedSize.toldAt` takes a vague reject to be settled one status lag and one round trip later, at 3.757, whatever the limit on queries. `TiedSize` has not changed since 0.6.0, whose audit reports the same violation in these records.
 
-## Why it is not fixed
+## The fix
 
-- `VenueFacts.shortOfQueries`, which the check of late ends uses, starts at a fifth of the limit. It would excuse a router that was merely slow to ask.
-- Counting the venue's queries is closer, but the records do not show when this one was queued, or whether those ahead of it were needed. It would excuse a router that wasted its queries, or kept one child waiting.
+Two simple excuses were too wide. `VenueFacts.shortOfQueries` starts at a fifth of the limit, and would excuse a router that was merely slow to ask. A count of the venue's queries would excuse one that wasted them, or kept one child waiting.
 
-An exact excuse needs the simulator to record each query's wait for the limit. That was not built.
+`QueryLines` needs nothing but the venue's record. It lets a query wait only while the venue gets queries at four fifths of its limit or more, and each of those is the first about an older child.
+The record of seed 921598, played again at `524f0177b`, fails with that commit's audit and passes with this one.
 
-**Test.** `PriceCheckTest.soDoesAnOrderWhoseQueryWaitedForItsVenuesLimit` is expected to fail. Its control, in which the venue has queries to spare, must still be caught.
+**Test.** `PriceCheckTest.soDoesAnOrderWhoseQueryWaitedForItsVenuesLimit` has lost its mark. Four controls must still be caught: queries to spare, three quarters of the limit, a repeated query, and a younger child's.
