@@ -70,6 +70,14 @@ final class FailedClaims {
         }
     }
 
+    /** Such a child claims its size from when it is planned. */
+    void addUnsent(Outages.UnsentChild child, Line submit) {
+        claims.add(
+                new Side(child.venue(), submit.contract, !submit.buy),
+                child.from(),
+                new Claim(submit.t, child.from(), child.until(), child.price(), child.size(), List.of()));
+    }
+
     /** The claims on the price that stood at some moment from the first time to the second. */
     Stream<Claim> standing(Miss miss, long from, long until) {
         long heardIfToldBy = from - run.venue(miss.side().venue()).roundTripMicros();

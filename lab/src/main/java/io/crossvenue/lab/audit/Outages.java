@@ -1,5 +1,6 @@
 package io.crossvenue.lab.audit;
 
+import java.util.ArrayList;
 import io.crossvenue.lab.audit.Parent.Child;
 import java.util.Collections;
 import java.util.HashMap;
@@ -45,8 +46,12 @@ final class Outages {
     private final Map<String, Long> clocksInDoubtFrom = new HashMap<>();
     private final Map<String, Long> storedAt = new HashMap<>();
     private final Set<String> breached = new HashSet<>();
+    private final Map<String, List<UnsentChild>> unsent = new HashMap<>();
     private boolean complete;
     private long jitterMicros;
+
+    /** A child that was planned at the first time, and given up at the second. */
+    record UnsentChild(String venue, long price, long size, long from, long until) {}
 
     /** Takes a line of the simulator's record. */
     void read(LineFields fields) {
@@ -73,6 +78,14 @@ final class Outages {
             case "ordersHeld" -> of(ordersHeld, routeOf(fields)).add(fields.whole("from", 0), t + jitterMicros);
             case "commitsHeld" ->
                 of(commitsHeld, fields.textOrEmpty("shard")).add(fields.whole("from", 0), t + jitterMicros);
+            case "childHeld" ->
+                unsent.computeIfAbsent(fields.text("orderId"), first -> new ArrayList<>())
+                        .add(new UnsentChild(
+                                fields.text("venue"),
+                                fields.money("price"),
+                                fields.size("size", 1),
+                                fields.whole("from", 0),
+                                t));
             case "feedHeld" -> addLostPacket(fields, t);
             case "stranded" -> of(stranded, fields.text("trader")).add(fields.whole("from", 0), t);
             case "stored" -> storedAt.merge(fields.text("orderId"), t, Math::min);
@@ -167,6 +180,13 @@ final class Outages {
     /** When lost packets kept the order's shard from committing. */
     Spans commitsHeld(Line submit) {
         return of(commitsHeld, submit.shard);
+    }
+
+    /** The order's children that never left, and whose commits lost packets had held up. */
+    List<UnsentChild> childrenHeld(String orderId, Line submit) {
+        return unsent.getOrDefault(orderId, List.of()).stream()
+                .filter(child -> commitsHeld(submit).meets(child.from, child.until))
+                .toList();
     }
 
     /** When the order's shard was waiting for the venue's feed, as far as that meets this time. */

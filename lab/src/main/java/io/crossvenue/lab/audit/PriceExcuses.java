@@ -49,6 +49,7 @@ final class PriceExcuses {
         }
         if (submit != null) {
             held.add(parent, submit);
+            run.outages.childrenHeld(parent.id, submit).forEach(child -> claims.addUnsent(child, submit));
             messages.add(parent, submit);
         }
     }

@@ -100,7 +100,8 @@
  * not count:
  *
  * <ul>
- *   <li>What another order took, or had a child out for whose claim had not lapsed.
+ *   <li>What another order took, or had a child out for whose claim had not lapsed. A child that never left
+ *       counts too, if lost packets held up its commit.
  *   <li>What earlier orders that could take the price had yet to send anywhere, since they may have held it, less any
  *       cheaper size that was surely theirs to hold. An order that ends short must have waited for that size until its
  *       time was up. An order that has been stopped may still hold size while lost packets hold up its shard's commits.

@@ -38,7 +38,7 @@ import java.util.stream.Stream;
  *   <li>{@code venueStalled}: {@code venue, from}. Until now, the venue's process stood still, which its own record cannot show.
  *   <li>{@code routerStalled}: {@code from}. Until now, a router stood still as it read its clock. That is a {@code fault}
  *       only if an election follows.
- *   <li>{@code wireStalled}, {@code ordersHeld}, {@code feedHeld}, {@code commitsHeld}: see {@link Holdups}.
+ *   <li>{@code wireStalled}, {@code ordersHeld}, {@code feedHeld}, {@code commitsHeld}, {@code childHeld}: see {@link Holdups}.
  *   <li>{@code stranded}: {@code trader, from}. Until now, the trader was on a router in its {@link Displacement}, and some
  *       shard had no majority, so that no other router was ready.
  *   <li>{@code stored}: {@code orderId}. An order of a trader who was once stranded first reached an archive.
@@ -169,6 +169,9 @@ final class FaultRecord {
     }
 
     void traderHeard(Order order) {
+        if (order.isFinal()) {
+            holdups.orderEnded(order);
+        }
         if (order.isFinal() && order.stop() == Stop.LOSS_LIMIT) {
             line("breached", world.wallMicros()).put("orderId", order.id());
         }

@@ -1,5 +1,11 @@
 package io.crossvenue.lab.sim;
 
+import io.crossvenue.core.order.Intent;
+import io.crossvenue.core.order.ChildState;
+import io.crossvenue.core.order.Child;
+import io.crossvenue.core.order.Order;
+import java.math.BigDecimal;
+import java.util.HashSet;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.crossvenue.adapter.VenueAddress;
 import io.crossvenue.router.RouterSettings;
@@ -22,6 +28,7 @@ import java.util.stream.IntStream;
  *   <li>{@code feedHeld}: {@code venue}. The venue's feed to the shard's leader waited for a lost packet, or for the stalled
  *       thread that reads it.
  *   <li>{@code commitsHeld}: Lost packets kept the shard's leader from a majority of its replicas.
+ *   <li>{@code childHeld}: {@code orderId, venue, price, size}. In a run that lost such packets, a taking child was planned and never left.
  * </ul>
  */
 final class Holdups {
@@ -32,6 +39,8 @@ final class Holdups {
     private final SimCluster cluster;
     private final BiFunction<String, Long, ObjectNode> lines;
     private final Map<LogLink, Long> heldUntilNs = new HashMap<>();
+
+    private final Set<String> childrenTold = new HashSet<>();
 
     /** A loss in either direction holds up its round trips. */
     private record LogLink(int shard, Set<Machine> ends) {}
@@ -66,6 +75,25 @@ final class Holdups {
                                 line("ordersHeld", shard, loss.heldNs()).put("venue", venue.name()));
             } else if (loss.server().equals(venue.feed())) {
                 feedHeld(venue, loss.receiver(), loss.heldNs());
+            }
+        }
+    }
+
+    /** No venue's record shows a child that never left, although it claimed size meanwhile. */
+    void orderEnded(Order order) {
+        for (Child child : order.children()) {
+            Intent intent = child.intent();
+            if (!heldUntilNs.isEmpty()
+                    && child.state() == ChildState.ABANDONED
+                    && !intent.resting()
+                    && childrenTold.add(child.id())) {
+                lines.apply("childHeld", child.endedAtMicros())
+                        .put("shard", Integer.toString(cluster.shardOf(order.key().contract())))
+                        .put("from", child.createdAtMicros())
+                        .put("orderId", order.id())
+                        .put("venue", child.venue())
+                        .put("price", BigDecimal.valueOf(intent.price(), 4).toPlainString())
+                        .put("size", BigDecimal.valueOf(intent.size(), 2));
             }
         }
     }

@@ -48,6 +48,9 @@ class PriceCheckTest {
                 named(
                         "birch had long made up for a lost answer about the close",
                         besideAClose(2_000, "withheld").venue(2_500, "birch", "query", "X-1", "")),
+                named("an older order's unsent child had claimed only a part", besideAnUnsentChild("birch", 60, 0)),
+                named("that child was for another venue", besideAnUnsentChild("alder", 100, 0)),
+                named("no lost packet had held up that child's commit", besideAnUnsentChild("birch", 100, 1)),
                 named("it filled nothing", offer(unfilled(IOC), "0.52", 4_000, 6_000)),
                 named(
                         "the offer stood in two parts",
@@ -186,6 +189,7 @@ class PriceCheckTest {
 
     static Stream<Named<RunRecords>> explained() {
         return Stream.of(
+                named("an older order's child had claimed it, and never left", besideAnUnsentChild("birch", 100, 0)),
                 named("an unsent child's size did better", lateFirstRound(5_050, 2, "0.49")),
                 named("it went back to a far venue that had filled it", goesBackAfterAFill()),
                 named("birch had too little cash", withFreeCash("0.40")),
@@ -552,6 +556,16 @@ class PriceCheckTest {
     private static RunRecords offer(RunRecords records, String price, long fromMs, long untilMs) {
         String keys = "'contract':'C0','side':'sell','price':'%s','size':100,'fee':'0.01','worstFee':'0.01','from':%d";
         return records.line("venues/birch.jsonl", untilMs, "best", keys.formatted(price, fromMs * 1_000));
+    }
+
+    private static RunRecords besideAnUnsentChild(String venue, long size, int heldShard) {
+        String child = "'orderId':'M','venue':'%s','price':'0.50','size':%d,'from':4990000";
+        return offer(unfilled(IOC), "0.50", 4_000, 6_000)
+                .submit(4_980, "M", 100, "'timeInForce':'gtd','expireAt':5100000")
+                .ack(4_981, "M", "M")
+                .report(5_101, "M", "expired", 0)
+                .fault(5_050, "commitsHeld", "'shard':%d,'from':4985000".formatted(heldShard))
+                .fault(5_051, "childHeld", child.formatted(venue, size));
     }
 
     /** The offer stands from 4.8 s. */
