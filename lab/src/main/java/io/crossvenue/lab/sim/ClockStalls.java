@@ -27,7 +27,7 @@ final class ClockStalls {
 
     private static final double SHARE_OF_SEEDS = 0.1;
     private static final long MILLIS = 1_000_000;
-    static final long STALL_MAX_NS = 400 * MILLIS;
+    private static final long STALL_MAX_NS = 400 * MILLIS;
     private static final long GAP_MAX_NS = 400 * MILLIS;
 
     /** If the process has not come to the place in this time, another is picked. */

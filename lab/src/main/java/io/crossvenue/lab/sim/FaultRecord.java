@@ -59,7 +59,7 @@ final class FaultRecord {
     private List<Object> state = List.of();
     private List<Object> stateButForStalls = List.of();
     private final Set<Incarnation> stalled = new HashSet<>();
-    private List<Long> termsAtLastStall = List.of();
+    private List<Long> termsSinceAStall = List.of();
 
     /** When a stall last began or ended. */
     private long lastStallAt;
@@ -148,19 +148,16 @@ final class FaultRecord {
                 .put("from", from);
     }
 
-    /** The same for a router. One that is killed meanwhile never wakes, so the line first gives the longest stall. */
+    /** The same for a router. */
     LongConsumer routerStalls(SimRouter router) {
         long from = world.wallMicros();
         Incarnation running = Objects.requireNonNull(router.running());
-        noteFault(from);
         stalled.add(running);
-        termsAtLastStall = terms();
         lastStallAt = from;
-        ObjectNode line = line("routerStalled", from + ClockStalls.STALL_MAX_NS / 1_000).put("from", from);
         return wakingNs -> {
             stalled.remove(running);
             lastStallAt = world.wallMicros();
-            line.put("t", lastStallAt + wakingNs / 1_000);
+            line("routerStalled", lastStallAt + wakingNs / 1_000).put("from", from);
         };
     }
 
@@ -208,10 +205,11 @@ final class FaultRecord {
             line("fault", lookedAt);
         }
         stateButForStalls = newState;
-        if (now < lastStallAt + RECOVERY_MICROS && !terms().equals(termsAtLastStall)) {
+        List<Long> newTerms = now < lastStallAt + RECOVERY_MICROS ? terms() : List.of();
+        if (!newTerms.isEmpty() && !termsSinceAStall.isEmpty() && !newTerms.equals(termsSinceAStall)) {
             line("fault", lastStallAt);
-            termsAtLastStall = terms();
         }
+        termsSinceAStall = newTerms;
     }
 
     /** The newest term of each shard. */
