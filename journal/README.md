@@ -204,6 +204,7 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [Stalls between two readings of a clock](clock-stalls.md)
 - [Upgrades, old clients and staged cases before 0.7.0](checks-of-0.7.0.md)
 - [The promises of 0.7.0](promises-of-0.7.0.md)
+- [Checks that were put back after release 0.7.0](changed-checks-of-0.7.1.md)
 - [Checks that changed with release 0.7.0](changed-checks-of-0.7.0.md)
 - [The size of 0.7.0](size-of-0.7.0.md)
 - [The fresh seeds of 0.7.0](seeds-of-0.7.0.md)

@@ -41,6 +41,15 @@ Today's code plays those seeds differently. So the new lines were worked out fro
 After `5636339d`, seed 2 failed `price-passed-over` once. Lost packets held the router's messages to alder from 11.980, so by 12.179 it had over 20 unanswered, and counted alder as silent. The share for alder's 450 at 0.45 waited 6 ms, and then filled on another venue at no greater cost.
 The audit allowed that wait only where a venue had read 20 messages and ignored them. It now also allows it where 20 of the shard's messages had waited 100 ms for a lost packet. The share must still do as well afterwards. The seed passes with the same fingerprint.
 
+## A claim that no venue saw
+
+Later, `campaign.yaml` was played with `{atSec: 1, do: slowLinks, target: leader, loss: 0.05, forSec: 6}` and no other fault. Of seeds 1 to 150, only 41 failed, with `price-passed-over`.
+An older order had planned a child for all 77 on fir at 3.504. Its commit was held until 3.655, which was past its last time of entry, so it never left. An order that came at 3.532 skipped that claim, and rightly ended unfilled.
+
+The simulator now writes `childHeld` for such a child, with its venue, price and size. The audit counts it as a claim if lost packets held its shard's commits meanwhile, and the claim lapses as any other does.
+Letting all held size count at an order's end was not chosen, since an order must wait for that. `PriceCheckTest` has one case that passes and three that must be caught, and seed 41 passes.
+With the campaign's own faults on top, seeds 1 to 220 passed without this change.
+
 ## What is not recorded
 
 Packets that are lost between a front and its leader, or in a venue's replies, excuse nothing. Seeds 1 to 8 all pass on top of `bc7b539a`, but another may need such an excuse.
