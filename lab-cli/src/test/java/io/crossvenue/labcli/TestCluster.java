@@ -1,8 +1,7 @@
 package io.crossvenue.labcli;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.time.Instant;
-import java.time.Duration;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import io.crossvenue.client.ApiClient;
 import io.crossvenue.core.order.OrderIds;
@@ -18,6 +17,8 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -128,7 +129,8 @@ public final class TestCluster implements BeforeAllCallback, AfterEachCallback, 
 
     private void noteDown(int router) {
         down.add(router);
-        if (down.size() > cluster.scenario().cluster().replicasOfEachShard() / 2 && majorityLostAt.equals(Instant.MAX)) {
+        if (down.size() > cluster.scenario().cluster().replicasOfEachShard() / 2
+                && majorityLostAt.equals(Instant.MAX)) {
             majorityLostAt = Instant.now();
         }
     }

@@ -1,6 +1,5 @@
 package io.crossvenue.labcli.console;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.openqa.selenium.Keys.ARROW_DOWN;
 import static org.openqa.selenium.Keys.DELETE;
@@ -9,6 +8,7 @@ import static org.openqa.selenium.Keys.ESCAPE;
 import static org.openqa.selenium.Keys.HOME;
 import static org.openqa.selenium.Keys.TAB;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.crossvenue.labcli.TestCluster;
 import java.util.List;
 import java.util.Map;
@@ -368,7 +368,8 @@ class MovedTargetTest extends ConsoleFixture {
         String key = CLUSTER.key(17);
         String order = rest(key, contract);
         browser.sees("#unknown tr:has(button):last-child", contract);
-        JsonNode children = CLUSTER.call(0, "GET", "/v1/orders/" + order, key, null).path("children");
+        JsonNode children =
+                CLUSTER.call(0, "GET", "/v1/orders/" + order, key, null).path("children");
         return children.get(children.size() - 1).path("id").asText();
     }
 

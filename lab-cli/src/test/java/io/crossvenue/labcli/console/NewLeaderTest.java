@@ -1,6 +1,7 @@
 package io.crossvenue.labcli.console;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.crossvenue.labcli.TestCluster;
 import java.util.Map;
 import org.junit.jupiter.api.Test;

@@ -1,6 +1,5 @@
 package io.crossvenue.labcli.console;
 
-import org.junit.jupiter.api.AfterEach;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.openqa.selenium.Keys.ENTER;
 import static org.openqa.selenium.Keys.ESCAPE;
@@ -9,6 +8,7 @@ import static org.openqa.selenium.Keys.TAB;
 import io.crossvenue.labcli.TestCluster;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -24,7 +24,9 @@ class WhatStandsTest extends ConsoleFixture {
 
     @AfterEach
     void undoFaults() {
-        CLUSTER.info().venues().forEach(venue -> CLUSTER.control(venue.name(), "POST", "/events", Map.of("do", "undo")));
+        CLUSTER.info()
+                .venues()
+                .forEach(venue -> CLUSTER.control(venue.name(), "POST", "/events", Map.of("do", "undo")));
     }
 
     @Test

@@ -32,8 +32,11 @@ final class Orphans {
         if (!claim(orphan, new IdentityHashMap<>())) {
             String trace = orphan.children.isEmpty() ? "a report" : "child " + orphan.children.get(0);
             violations.add("orphan", orphan.id + " was never acknowledged, yet there is " + trace);
-        } else if (run.outages.complete() && !orphan.children.isEmpty() && orphan.children.get(0).order.t < run.heardUntil()) {
-            violations.add("order-untold", "a venue got " + orphan.children.get(0) + ", and no trader heard of its order");
+        } else if (run.outages.complete()
+                && !orphan.children.isEmpty()
+                && orphan.children.get(0).order.t < run.heardUntil()) {
+            violations.add(
+                    "order-untold", "a venue got " + orphan.children.get(0) + ", and no trader heard of its order");
         }
     }
 

@@ -1,7 +1,7 @@
 package io.crossvenue.lab.audit;
 
-import java.util.ArrayList;
 import io.crossvenue.lab.audit.Parent.Child;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -28,8 +28,8 @@ final class QueryLines {
         parent.requests.stream()
                 .filter(request -> request.kind == Line.Kind.QUERY)
                 .sorted(Comparator.comparingLong(query -> query.t))
-                .forEach(query ->
-                        queries.add(query.venue, query.t, new Query(query.t, asked.add(query.id), readAt(parent, query))));
+                .forEach(query -> queries.add(
+                        query.venue, query.t, new Query(query.t, asked.add(query.id), readAt(parent, query))));
     }
 
     /**

@@ -25,7 +25,11 @@ final class ReportText {
                 out,
                 "Traffic",
                 "%,.1f parents/s, %,d book updates/s, %,d refused, %,d with no known outcome"
-                        .formatted(report.parentsPerSec(), report.updatesPerSec(), report.refused(), report.counts().get("unknownOutcome")));
+                        .formatted(
+                                report.parentsPerSec(),
+                                report.updatesPerSec(),
+                                report.refused(),
+                                report.counts().get("unknownOutcome")));
         row(
                 out,
                 "Filled",

@@ -118,7 +118,7 @@ public final class LocalCluster implements AutoCloseable {
         awaitReady(() -> {});
     }
 
-    /** @param beforeReopening may throw, to withhold that word */
+    /** The same, with a check that can throw to withhold that word. */
     public void awaitReady(Runnable beforeReopening) {
         if (poll(START_WITHIN, () -> {
                     List<JsonNode> statuses = statuses();
@@ -230,9 +230,8 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Plays the operator who runs {@code admin reopen}, if one of these statuses asks for that. Returns whether one did. */
     boolean reopenIfAsked(List<JsonNode> statuses) {
-        Optional<JsonNode> asking = statuses.stream()
-                .filter(LocalCluster::asksForReopen)
-                .findFirst();
+        Optional<JsonNode> asking =
+                statuses.stream().filter(LocalCluster::asksForReopen).findFirst();
         asking.ifPresent(status -> calls.start(
                         "POST", url(status.path("id").asInt()) + "/v1/admin/reopen", operatorKey(), null)
                 .orTimeout(STATUS_WITHIN_MS, TimeUnit.MILLISECONDS)

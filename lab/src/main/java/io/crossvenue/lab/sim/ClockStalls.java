@@ -77,7 +77,11 @@ final class ClockStalls {
         }
         if (both || !venues) {
             for (SimRouter router : cluster.routers) {
-                new Victim(Happening.ROUTER_STALLED_AT_A_CLOCK, () -> processOf(router), () -> faults.routerStalls(router)).look();
+                new Victim(
+                                Happening.ROUTER_STALLED_AT_A_CLOCK,
+                                () -> processOf(router),
+                                () -> faults.routerStalls(router))
+                        .look();
             }
         }
     }

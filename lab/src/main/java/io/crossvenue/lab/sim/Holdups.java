@@ -1,18 +1,18 @@
 package io.crossvenue.lab.sim;
 
-import io.crossvenue.core.order.Intent;
-import io.crossvenue.core.order.ChildState;
-import io.crossvenue.core.order.Child;
-import io.crossvenue.core.order.Order;
-import java.math.BigDecimal;
-import java.util.HashSet;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.crossvenue.adapter.VenueAddress;
+import io.crossvenue.core.order.Child;
+import io.crossvenue.core.order.ChildState;
+import io.crossvenue.core.order.Intent;
+import io.crossvenue.core.order.Order;
 import io.crossvenue.router.RouterSettings;
 import io.crossvenue.virtual.Machine;
 import io.crossvenue.virtual.VirtualHost;
 import io.crossvenue.virtual.World;
+import java.math.BigDecimal;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiFunction;
@@ -88,7 +88,9 @@ final class Holdups {
                     && !intent.resting()
                     && childrenTold.add(child.id())) {
                 lines.apply("childHeld", child.endedAtMicros())
-                        .put("shard", Integer.toString(cluster.shardOf(order.key().contract())))
+                        .put(
+                                "shard",
+                                Integer.toString(cluster.shardOf(order.key().contract())))
                         .put("from", child.createdAtMicros())
                         .put("orderId", order.id())
                         .put("venue", child.venue())

@@ -1,8 +1,5 @@
 package io.crossvenue.lab.history;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import io.crossvenue.venuekalshi.wire.KalshiJson;
-import java.util.concurrent.atomic.AtomicReference;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.adapter.OrderSession;
@@ -21,11 +18,13 @@ import io.crossvenue.venue.config.Fault;
 import io.crossvenue.venue.config.Faults;
 import io.crossvenue.venue.config.SettingsChange;
 import io.crossvenue.venue.config.VenueEvent;
+import io.crossvenue.venuekalshi.wire.KalshiJson;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -34,6 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The real adapter on a venue that speaks Kalshi's protocol, while routers fail. */
 @Tag("slow")

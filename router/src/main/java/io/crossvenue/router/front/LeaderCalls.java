@@ -1,11 +1,11 @@
 package io.crossvenue.router.front;
 
-import io.crossvenue.core.gateway.LiveInquiry;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.Refusal.Kind;
 import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.cancel.DismissedIds;
+import io.crossvenue.core.gateway.LiveInquiry;
 import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.platform.Host;
 import io.crossvenue.platform.Loop;
