@@ -125,6 +125,11 @@ public final class VirtualHost implements Host {
         virtualLoops.stream().filter(loop -> loop.name.equals(thread)).forEach(loop -> loop.stall(time.toNanos()));
     }
 
+    /** As {@link #stall}, but the threads are seen to be at work. */
+    public void keepBusy(String thread, Duration time) {
+        virtualLoops.stream().filter(loop -> loop.name.equals(thread)).forEach(loop -> loop.compute(time.toNanos()));
+    }
+
     /** Whether a thread of this name has a connection that was made to this address. */
     public boolean links(String thread, Address server) {
         return endpoints.stream().anyMatch(endpoint -> endpoint.links(thread, server));

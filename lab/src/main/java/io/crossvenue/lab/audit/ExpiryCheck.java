@@ -54,7 +54,7 @@ final class ExpiryCheck {
     /** Call it once every order has been added. */
     void check() {
         for (LateFill fill : doubtful) {
-            if (outages.faultless(fill.submit, fill.unexplained) > outages.jitterMicros()
+            if (outages.ableToCancel(fill.submit, fill.unexplained) > outages.jitterMicros()
                     || outages.routing(fill.submit, fill.venue, fill.unexplained) > SERVING_MAX_MICROS
                     || outages.secondsServed(fill.submit, fill.venue, fill.neglected) >= SECONDS_SERVED_MIN) {
                 violations.add("fill-after-expiry", fill.example);
@@ -89,7 +89,6 @@ final class ExpiryCheck {
             Spans held = outages.complete() ? outages.heldUp(child.order.venue) : Spans.of(end, end + REAL_TRIP_MICROS);
             unexplained = unexplained
                     .without(held)
-                    .without(outages.wireStalled(submit))
                     .without(lost);
         }
         Spans neglected = atRest ? Spans.of(end, Math.min(filledAt, firstCancelAt(parent, child))) : unexplained;

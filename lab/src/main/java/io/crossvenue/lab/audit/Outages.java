@@ -20,6 +20,9 @@ final class Outages {
     /** What a fault's start or end may cost a shard: an election, new sessions, and learning what its children did. */
     private static final long FAILOVER_MICROS = 3_000_000;
 
+    /** For a leader to notice its stalled wire thread, and for a sound peer to take over and log on. */
+    private static final long HANDOVER_MICROS = 600_000;
+
     /** A shard was serving a venue for this long around any child that reached it as soon after its submit. */
     private static final long PROMPT_MICROS = 250_000;
 
@@ -32,6 +35,7 @@ final class Outages {
     private final Spans mostWereSlow = new Spans();
     private final Map<String, Spans> withoutMajority = new HashMap<>();
     private final Map<String, Spans> wireStalls = new HashMap<>();
+    private final Map<String, Spans> awaitingHandover = new HashMap<>();
     private final Map<String, Spans> slowClocks = new HashMap<>();
     private final Map<List<String>, Spans> routing = new HashMap<>();
     private final Map<List<String>, Set<Long>> secondsServed = new HashMap<>();
@@ -73,8 +77,7 @@ final class Outages {
             case "noMajority" -> addSpan(withoutMajority, fields);
             case "slowClocks" -> addSpan(slowClocks, fields);
             case "heldUp" -> of(heldUp, fields.text("venue")).add(fields.whole("from", 0), t + jitterMicros);
-            case "wireStalled" ->
-                of(wireStalls, fields.textOrEmpty("shard")).add(fields.whole("from", 0), t + jitterMicros);
+            case "wireStalled" -> addWireStall(fields, t);
             case "ordersHeld" -> of(ordersHeld, routeOf(fields)).add(fields.whole("from", 0), t + jitterMicros);
             case "commitsHeld" ->
                 of(commitsHeld, fields.textOrEmpty("shard")).add(fields.whole("from", 0), t + jitterMicros);
@@ -91,6 +94,14 @@ final class Outages {
             case "stored" -> storedAt.merge(fields.text("orderId"), t, Math::min);
             default -> {}
         }
+    }
+
+    private void addWireStall(LineFields fields, long until) {
+        String shard = fields.textOrEmpty("shard");
+        long from = fields.whole("from", 0);
+        long borneMicros = fields.wholeOr("soundPeers", 0) > 0 ? HANDOVER_MICROS : FAILOVER_MICROS;
+        of(wireStalls, shard).add(from, until + jitterMicros);
+        of(awaitingHandover, shard).add(from, Math.min(until, from + borneMicros) + jitterMicros);
     }
 
     void add(Parent parent) {
@@ -124,11 +135,16 @@ final class Outages {
 
     /** How much of this time no fault could keep the order's shard from working. It is 0 unless all faults are known. */
     long faultless(Line submit, Spans time) {
+        return ableToCancel(submit, time.without(of(wireStalls, submit.shard)));
+    }
+
+    /** The same, but a stalled wire thread counts only until its leader should have been replaced. */
+    long ableToCancel(Line submit, Spans time) {
         return complete
                 ? withRightClocks(submit, time)
                         .without(failovers)
                         .without(stalls)
-                        .without(wireStalled(submit))
+                        .without(of(awaitingHandover, submit.shard))
                         .without(of(withoutMajority, submit.shard))
                         .length()
                 : 0;
@@ -166,10 +182,6 @@ final class Outages {
     /** When a pause or a cut link could come between some router and the venue. */
     Spans heldUp(String venue) {
         return of(heldUp, venue);
-    }
-
-    Spans wireStalled(Line submit) {
-        return of(wireStalls, submit.shard);
     }
 
     /** When what the order's shard had sent the venue waited for a lost packet. */

@@ -73,7 +73,8 @@
  *   <li>In the simulator, a router's stall as it read its clock explains only its own length, unless an election followed.
  *   <li>In the simulator, a shard with no majority, or with a slow clock and no majority of right ones, explains that
  *       time and 3 s more.
- *   <li>In the simulator, a stall of a leader's wire thread explains its own length, for that shard.
+ *   <li>In the simulator, a stall of a leader's wire thread explains its own length, for that shard. For a late fill it
+ *       explains at most 1.3 s if a peer could take over, and otherwise 3 s.
  *   <li>In the simulator, a router that was paused or cut off from the venue explains the late arrival, in that time, of
  *       a child that left before the expiry. So does a lost packet on the shard's way there.
  *   <li>In the simulator, lost packets explain a resting child's late fill for as long as they kept its shard from a

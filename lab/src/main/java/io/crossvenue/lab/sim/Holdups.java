@@ -13,17 +13,19 @@ import io.crossvenue.virtual.World;
 import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Records what a stalled wire thread or a lost packet holds up. Each line has {@code shard} and {@code from}, and its
  * {@code t} is when the wait ends.
  *
  * <ul>
- *   <li>{@code wireStalled}: The wire thread of the shard's leader stood still.
+ *   <li>{@code wireStalled}: The wire thread of the shard's leader stood still. {@code soundPeers} is how many replicas could take over.
  *   <li>{@code ordersHeld}: {@code venue}. What the shard had sent the venue waited for a lost packet.
  *   <li>{@code feedHeld}: {@code venue}. The venue's feed to the shard's leader waited for a lost packet, or for the stalled
  *       thread that reads it.
@@ -53,13 +55,24 @@ final class Holdups {
     }
 
     void wireStalls(VirtualHost leader, int shard, long forNs) {
-        line("wireStalled", shard, forNs);
+        line("wireStalled", shard, forNs).put("soundPeers", soundPeers(shard, leader));
         for (RouterSettings.VenueEndpoint endpoint : cluster.venues.endpoints()) {
             VenueAddress venue = endpoint.address();
             if (venue.feed() != null && leader.links("wire-" + shard, venue.feed())) {
                 feedHeld(venue, leader.machine(), forNs);
             }
         }
+    }
+
+    private long soundPeers(int shard, VirtualHost leader) {
+        List<SimRouter> replicas = cluster.replicasOf(shard);
+        List<Machine> needed = Stream.concat(
+                        replicas.stream().map(SimRouter::machine), cluster.venues.machinesByName().values().stream())
+                .toList();
+        return replicas.stream()
+                .filter(router -> router.machine() != leader.machine() && router.awake())
+                .filter(router -> needed.stream().allMatch(other -> other == router.machine() || router.machine().linkedTo(other)))
+                .count();
     }
 
     void packetLost(World.Loss loss) {

@@ -74,6 +74,12 @@ class ExpiryCheckTest {
                 named(
                         "after a short stall of the wire thread",
                         rests(1_500).simulated().fault(1_400, "wireStalled", "'shard':0,'from':800000")),
+                named(
+                        "late in a long stall of the wire thread, though a peer could have taken over",
+                        rests(1_900).simulated().fault(2_800, "wireStalled", "'shard':0,'from':800000,'soundPeers':2")),
+                named(
+                        "later in such a stall than any failover takes",
+                        rests(4_500).simulated().fault(9_000, "wireStalled", "'shard':0,'from':800000")),
                 named("with no cancel and no fault", rests(1_002).simulated()),
                 named("though a fault was long over", rests(3_200).simulated().fault(100, "fault", "'version':1")),
                 named(

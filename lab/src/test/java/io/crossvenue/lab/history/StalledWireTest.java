@@ -7,7 +7,10 @@ import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.lab.policy.ForwardingAdapter;
 import io.crossvenue.venuefix.FixAdapter;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -74,6 +77,38 @@ class StalledWireTest {
 
         assertThat(desk.leader().status().term()).isLessThanOrEqualTo(term + 2);
         assertThat(desk.trade("a", 10).filled()).isEqualTo(Sizes.of(10));
+    }
+
+    @Test
+    void aCancelDoesNotWaitForAWireThreadThatIsSlowButNeverSilentForASecond() {
+        Routers desk = Routers.sharded(1, 2);
+        desk.runFor(30_000);
+        desk.rest("a");
+        Routers.Node slow = desk.leader();
+
+        slow.host.keepBusy("wire-0", Duration.ofMillis(900));
+        var unused = slow.send(front -> front.cancel(Routers.ANN, new OrderRef.ByKey(Routers.key("a"))));
+        desk.runFor(400);
+
+        assertThat(desk.liveAtVenue()).isZero();
+    }
+
+    @Test
+    void newOrdersGiveWayToASlowWireThread() {
+        Routers desk = Routers.sharded(1, 2);
+        desk.runFor(30_000);
+        Routers.Node slow = desk.leader();
+        slow.host.keepBusy("wire-0", Duration.ofMillis(600));
+        desk.runFor(300);
+
+        List<? extends Future<?>> answers = IntStream.range(0, 300)
+                .mapToObj(i -> slow.send(front -> front.submit(Routers.key("o" + i), Routers.RESTING)))
+                .toList();
+        desk.runFor(100);
+        assertThat(answers).filteredOn(Future::isDone).hasSizeLessThan(100);
+
+        desk.runFor(2_000);
+        assertThat(desk.liveAtVenue()).isEqualTo(300);
     }
 
     @Test

@@ -46,7 +46,7 @@ final class FloodModel implements Time, OrderQueue.Outcomes<FloodModel.Attempt> 
             new PriorityQueue<>(Comparator.comparingLong(Event::atNs).thenComparingLong(Event::number));
     private final Random random = new Random(1);
     private final List<ModelFront> fronts = List.of(new ModelFront(), new ModelFront(), new ModelFront());
-    private final OrderQueue<Attempt> queue = new OrderQueue<>(this, QueueLimits.DEFAULT, () -> -1, this);
+    private final OrderQueue<Attempt> queue = new OrderQueue<>(this, QueueLimits.DEFAULT, () -> -1, () -> 0, this);
     private final Set<OrderKey> taken = new HashSet<>();
     private final Costs costs;
     private final boolean dismissesFirstAttempts;

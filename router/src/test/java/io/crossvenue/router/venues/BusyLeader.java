@@ -43,7 +43,7 @@ final class BusyLeader implements Loop, OrderQueue.Outcomes<Integer> {
     private long nowNs;
     private long owedNs;
     private final OrderQueue<Integer> queue =
-            new OrderQueue<>(new LoopTime(this), QueueLimits.DEFAULT, backlog::lastedNs, this);
+            new OrderQueue<>(new LoopTime(this), QueueLimits.DEFAULT, backlog::lastedNs, () -> 0, this);
 
     int admitted;
     int refused;

@@ -38,6 +38,14 @@ public final class OrderQueue<T> {
     /** After this long every slice is the least, in case orders have many children. A price's fall is over sooner. */
     static final long VERY_LATE_NS = 5_000 * Time.MILLIS;
 
+    /** While messages wait this long for the wire thread, slices are the least, and a pause follows each. */
+    static final long WIRE_LATE_NS = 100 * Time.MILLIS;
+
+    /** The pause is this part of that wait. Short slices alone would not do, since this thread may have time to spare. */
+    private static final int LAG_PER_PAUSE = 10;
+
+    private static final long PAUSE_MAX_NS = 50 * Time.MILLIS;
+
     /** A flood has passed once no order has been shed for this long. */
     static final long CALM_NS = 1_000 * Time.MILLIS;
 
@@ -68,6 +76,7 @@ public final class OrderQueue<T> {
     private final Time time;
     private final QueueLimits limits;
     private final LongSupplier reportsBehindNs;
+    private final LongSupplier wireLagNs;
     private final Outcomes<T> outcomes;
     private final RecentShares shares;
     private final RoundRobin<Waiting<T>> waiting = new RoundRobin<>();
@@ -108,8 +117,12 @@ public final class OrderQueue<T> {
 
     private record Waiting<T>(String trader, String contract, T order, long sinceNs) {}
 
-    /** @param reportsBehindNs for how long venues' reports have been waiting for the thread; negative if none is */
-    public OrderQueue(Time time, QueueLimits limits, LongSupplier reportsBehindNs, Outcomes<T> outcomes) {
+    /**
+     * @param reportsBehindNs for how long venues' reports have been waiting to be heard; negative if none is
+     * @param wireLagNs how long a message to a venue waits for the wire thread
+     */
+    public OrderQueue(Time time, QueueLimits limits, LongSupplier reportsBehindNs, LongSupplier wireLagNs, Outcomes<T> outcomes) {
+        this.wireLagNs = wireLagNs;
         this.time = time;
         this.limits = limits;
         this.reportsBehindNs = reportsBehindNs;
@@ -292,6 +305,14 @@ public final class OrderQueue<T> {
     }
 
     private void nextSlice(long lastEndedNs) {
+        long lagNs = wireLagNs.getAsLong();
+        if (lagNs >= WIRE_LATE_NS) {
+            time.after(Math.min(lagNs / LAG_PER_PAUSE, PAUSE_MAX_NS), () -> {
+                sliceLeft = SLICE_BEHIND;
+                drain();
+            });
+            return;
+        }
         long nowNs = time.nowNs();
         long turnNs = nowNs - lastEndedNs;
         long behindNs = reportsBehindNs.getAsLong();

@@ -23,7 +23,7 @@ class OrderQueueTest implements Time, OrderQueue.Outcomes<Integer> {
     private final List<Integer> shed = new ArrayList<>();
     private final List<Integer> timedOut = new ArrayList<>();
     private long reportsBehindNs = -1;
-    private final OrderQueue<Integer> queue = new OrderQueue<>(this, LIMITS, () -> reportsBehindNs, this);
+    private final OrderQueue<Integer> queue = new OrderQueue<>(this, LIMITS, () -> reportsBehindNs, () -> 0, this);
     private long nowNs;
     private long longestToShedNs;
     private boolean rush;
