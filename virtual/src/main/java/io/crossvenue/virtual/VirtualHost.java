@@ -107,7 +107,7 @@ public final class VirtualHost implements Host {
         pauseFor(time, wakingNs -> {});
     }
 
-    /** @param ended hears, as the pause ends, how much longer the thread that it stopped needs before its next task */
+    /** The same. As the pause ends, {@code ended} hears how much longer the thread that it stopped needs before its next task. */
     public void pauseFor(Duration time, LongConsumer ended) {
         VirtualLoop stopped = world.running != null && world.running.process == this ? world.running : null;
         pause();
