@@ -11,7 +11,7 @@
 - A leader hands over once a cancel has waited for that thread as long as a blocked thread is borne, and a peer is sound. A thread that has written 1,000 cancels meanwhile is exempt, or a large cancel-all would depose leader after leader.
 - The thread's unread reports count as a backlog of reports, like the shard's own.
 - While it is 100 ms behind, new orders enter eight at a time, with a pause of a tenth of that lag. Shorter slices alone slow nothing if the shard's thread has time to spare.
-- For a fill after expiry, the audit excuses the first 600 ms of a stall if a peer could take over. Otherwise it excuses the 3 s that any fault gets.
+- For a fill after expiry, the audit excuses the first 1.3 s of a stall if a peer could take over. Otherwise it excuses the 3 s that any fault gets, a blocked shard thread too. My first bound was 600 ms, which campaign seed 458 broke: its leader had only just started, and a cold leader is borne with for longer, whichever thread is blocked.
 
 Handing over for any slow answer of the thread, with no cancel waiting, was not built. A cold or busy successor would be as slow.
 

@@ -87,9 +87,7 @@ final class ExpiryCheck {
             }
         } else if (leftInTime(submit, child)) {
             Spans held = outages.complete() ? outages.heldUp(child.order.venue) : Spans.of(end, end + REAL_TRIP_MICROS);
-            unexplained = unexplained
-                    .without(held)
-                    .without(lost);
+            unexplained = unexplained.without(held).without(lost);
         }
         Spans neglected = atRest ? Spans.of(end, Math.min(filledAt, firstCancelAt(parent, child))) : unexplained;
         if (unexplained.length() > 0 || neglected.length() > 0) {

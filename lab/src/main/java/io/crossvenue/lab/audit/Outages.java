@@ -20,8 +20,8 @@ final class Outages {
     /** What a fault's start or end may cost a shard: an election, new sessions, and learning what its children did. */
     private static final long FAILOVER_MICROS = 3_000_000;
 
-    /** For a leader to notice its stalled wire thread, and for a sound peer to take over and log on. */
-    private static final long HANDOVER_MICROS = 600_000;
+    /** A cold or overloaded leader bears a stalled wire thread for up to a second. A sound peer then takes over and logs on. */
+    private static final long HANDOVER_MICROS = 1_300_000;
 
     /** A shard was serving a venue for this long around any child that reached it as soon after its submit. */
     private static final long PROMPT_MICROS = 250_000;

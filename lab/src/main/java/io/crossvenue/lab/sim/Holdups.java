@@ -71,7 +71,9 @@ final class Holdups {
                 .toList();
         return replicas.stream()
                 .filter(router -> router.machine() != leader.machine() && router.awake())
-                .filter(router -> needed.stream().allMatch(other -> other == router.machine() || router.machine().linkedTo(other)))
+                .filter(router -> needed.stream()
+                        .allMatch(other ->
+                                other == router.machine() || router.machine().linkedTo(other)))
                 .count();
     }
 

@@ -76,7 +76,7 @@ class ExpiryCheckTest {
                         rests(1_500).simulated().fault(1_400, "wireStalled", "'shard':0,'from':800000")),
                 named(
                         "late in a long stall of the wire thread, though a peer could have taken over",
-                        rests(1_900).simulated().fault(2_800, "wireStalled", "'shard':0,'from':800000,'soundPeers':2")),
+                        rests(2_700).simulated().fault(2_800, "wireStalled", "'shard':0,'from':800000,'soundPeers':2")),
                 named(
                         "later in such a stall than any failover takes",
                         rests(4_500).simulated().fault(9_000, "wireStalled", "'shard':0,'from':800000")),

@@ -121,7 +121,8 @@ public final class OrderQueue<T> {
      * @param reportsBehindNs for how long venues' reports have been waiting to be heard; negative if none is
      * @param wireLagNs how long a message to a venue waits for the wire thread
      */
-    public OrderQueue(Time time, QueueLimits limits, LongSupplier reportsBehindNs, LongSupplier wireLagNs, Outcomes<T> outcomes) {
+    public OrderQueue(
+            Time time, QueueLimits limits, LongSupplier reportsBehindNs, LongSupplier wireLagNs, Outcomes<T> outcomes) {
         this.wireLagNs = wireLagNs;
         this.time = time;
         this.limits = limits;
