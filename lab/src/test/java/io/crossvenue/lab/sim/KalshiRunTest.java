@@ -79,10 +79,14 @@ class KalshiRunTest {
 
     @Test
     void onlyAClearRejectThatAVagueOneHidesIsRecordedAsWithheld() throws IOException {
+        // The router hears of a cut only at its next read of the balance. A child need not leave in each such gap.
+        String cuts = Stream.of(1.1, 3.0, 4.7, 6.3)
+                .map(sec -> "{atSec: " + sec + ", do: settings, venue: alder, set: {cash: '0'}}, {atSec: " + (sec + 0.5)
+                        + ", do: settings, venue: alder, set: {cash: '100000'}}")
+                .collect(Collectors.joining(", "));
         run(
                 "venues.alder.cash='100000'",
-                // The router hears of this only at its next read of the balance.
-                "events=[{atSec: 3, do: settings, venue: alder, set: {cash: '0'}}]",
+                "events=[" + cuts + "]",
                 "faults={vagueReject: 1, lostAck: 0, lateAck: 0, lostReport: 0, lateReport: 0, lostAnswer: 0, lateAnswer: 0}");
 
         assertThat(ofAlder("withheld"))
