@@ -82,6 +82,22 @@ class PositionCommandsTest {
     }
 
     @Test
+    void besideAnOppositePartTheNetPositionClosesAtTheBestPrice() throws Exception {
+        CLUSTER.setBook("alder", "C12", "0.42 500", "");
+        CLUSTER.setBook("birch", "C12", "0.49 500", "");
+        terminal.await("book C12", "alder 0.42");
+        terminal.await("book C12", "birch 0.49");
+        terminal.ok("admin trader three");
+        terminal.ok("admin adjust three C12 alder 100 0.25 --id three-alder");
+        terminal.ok("admin adjust three C12 birch 100 0.25 --id three-birch");
+        terminal.ok("admin adjust three C12 cedar -100 0.25 --id three-cedar");
+
+        assertThat(terminal.refused("close C12 --trader three"))
+                .contains(" 100 on alder", "-100 on cedar")
+                .doesNotContain("100 on birch");
+    }
+
+    @Test
     void aHedgeGoesPastFlatByNoMoreThanItsVenuesLeastSize() throws Exception {
         CLUSTER.control("alder", "PUT", "/listings/C11", Map.of("minSize", 30));
         CLUSTER.setBook("alder", "C11", "0.49 5000", "");

@@ -95,7 +95,7 @@ public final class CloseCommand extends OrderCommands.Waiting {
         }
     }
 
-    static boolean areOpposite(Map<String, BigDecimal> parts) {
+    private static boolean areOpposite(Map<String, BigDecimal> parts) {
         return parts.values().stream().map(BigDecimal::signum).distinct().count() > 1;
     }
 
@@ -106,7 +106,8 @@ public final class CloseCommand extends OrderCommands.Waiting {
                         (trader == null ? "" : " --trader " + trader)
                                 + (account == null ? "" : " --account " + account));
         return areOpposite(left)
-                ? "Run this again once both parts can trade. To close one part alone, " + withPrice
+                ? "Run this again once both parts can trade, and no open order would close them. To close one part alone, "
+                        + withPrice
                 : "To close that, " + withPrice;
     }
 
@@ -115,6 +116,11 @@ public final class CloseCommand extends OrderCommands.Waiting {
 
         Orders(ApiClient api) {
             this.api = api;
+        }
+
+        @Override
+        public Map<String, BigDecimal> parts() throws IOException, InterruptedException {
+            return CloseCommand.this.parts(api);
         }
 
         @Override

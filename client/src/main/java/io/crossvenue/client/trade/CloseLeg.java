@@ -9,17 +9,19 @@ import io.crossvenue.core.order.Terms;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Closes a position's parts on one side. All its orders have the first one's price, or together they could go further than the
- * limit on distance allows. Beside opposite parts, each order names one venue, since no other close may pass the net position.
+ * limit on distance allows. The net position goes first, at the best prices. Each order beyond it names one venue, as
+ * the router requires.
  */
 final class CloseLeg {
     /** How many prices it tries while the market moves away between its look at the book and its order. */
@@ -29,8 +31,8 @@ final class CloseLeg {
     private final boolean buys;
     private final Set<String> venues;
 
-    /** Beside opposite parts: what is left on each venue that has not failed to close. Otherwise empty. */
-    private final NavigableMap<String, Long> named = new TreeMap<>();
+    /** The venues where a part has failed to close. */
+    private final Set<String> failed = new HashSet<>();
 
     private final BoldestLimit boldest;
     private final long sizeMin;
@@ -39,8 +41,13 @@ final class CloseLeg {
     private long left;
     private boolean stopped;
 
+    /** How much of {@link #left} no part on the other side offsets. */
+    private long net;
+
     interface Orders {
         JsonNode book() throws IOException, InterruptedException;
+
+        Map<String, BigDecimal> parts() throws IOException, InterruptedException;
 
         JsonNode submit(boolean buys, long size, String price, @Nullable String venue)
                 throws IOException, InterruptedException;
@@ -60,11 +67,9 @@ final class CloseLeg {
                 .filter(part -> buys == (part.getValue().signum() < 0))
                 .map(Map.Entry::getKey)
                 .collect(Collectors.toSet());
-        if (CloseCommand.areOpposite(parts)) {
-            venues.forEach(venue -> named.put(
-                    venue, whole(parts.getOrDefault(venue, BigDecimal.ZERO).abs())));
-        }
         left = whole(venues.stream().map(parts::get).map(BigDecimal::abs).reduce(BigDecimal.ZERO, BigDecimal::add));
+        BigDecimal all = parts.values().stream().reduce(BigDecimal.ZERO, BigDecimal::add);
+        net = whole(buys ? all.negate() : all);
         long allowed = limits.get("orderSize").longValue();
         sizeMax = Math.min(allowed == 0 ? left : allowed, Sizes.whole(Terms.SIZE_MAX));
         JsonNode book = left == 0 ? MissingNode.getInstance() : orders.book();
@@ -94,13 +99,25 @@ final class CloseLeg {
 
     /** Sends one order. If a position limit refuses it, the next is half as large. */
     void trade(long most) throws IOException, InterruptedException {
-        Map.Entry<String, Long> part = named.firstEntry();
-        String venue = part == null ? null : part.getKey();
-        long size = Math.min(Math.min(most, sizeMax), part == null ? most : part.getValue());
+        Map<String, BigDecimal> parts = net > 0 ? Map.of() : orders.parts();
+        String venue = net > 0 ? null : bestPart(parts);
+        if (net <= 0 && venue == null) {
+            stopped = true;
+            return;
+        }
+        long held = venue == null
+                ? net
+                : whole(parts.getOrDefault(venue, BigDecimal.ZERO).abs());
+        long size = Math.min(Math.min(most, sizeMax), held);
         JsonNode saved;
         try {
             saved = price == null ? submitAtMarket(size, venue) : orders.submit(buys, size, price, venue);
         } catch (Refused refused) {
+            if (venue != null && refused.is(RefusalCode.NOTHING_TO_CLOSE)) {
+                orders.fail(String.valueOf(refused.getMessage()));
+                failed.add(venue);
+                return;
+            }
             sizeMax = size / 2;
             if (sizeMax == 0
                     || !(refused.is(RefusalCode.POSITION_LIMIT) || refused.is(RefusalCode.DESK_POSITION_LIMIT))) {
@@ -115,12 +132,28 @@ final class CloseLeg {
         long filled = whole(orders.filled(saved));
         left -= filled;
         if (venue == null) {
+            net -= filled;
             stopped = filled < size;
-        } else {
-            named.computeIfPresent(venue, (same, held) -> filled < size || held <= filled ? null : held - filled);
-            stopped = named.isEmpty();
+        } else if (filled < size) {
+            failed.add(venue);
+            stopped = failed.containsAll(venues);
         }
         price = saved.path("limit").asText();
+    }
+
+    /** The venue with the best price, among those that still hold a part on this side. */
+    private @Nullable String bestPart(Map<String, BigDecimal> parts) throws IOException, InterruptedException {
+        List<String> open = venues.stream()
+                .filter(venue -> !failed.contains(venue)
+                        && parts.getOrDefault(venue, BigDecimal.ZERO).signum() == (buys ? -1 : 1))
+                .sorted()
+                .toList();
+        Stream<JsonNode> levels =
+                open.size() > 1 ? orders.book().path(buys ? "asks" : "bids").valueStream() : Stream.empty();
+        return Stream.concat(levels.map(level -> level.path("venue").asText()), open.stream())
+                .filter(open::contains)
+                .findFirst()
+                .orElse(null);
     }
 
     /** Null if there is no price. */

@@ -18,6 +18,7 @@ import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Status;
+import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
 import java.util.List;
@@ -81,6 +82,22 @@ class SlicesTest {
         run(4_600);
 
         assertThat(released(order)).isEqualTo(10);
+    }
+
+    @Test
+    void aSlicedCloseEndsAtItsNextSliceOnceThePositionHasGone() {
+        shard.change(new DeskChange.Adjust(
+                List.of(new Adjustment("a", "T", "C", "A", Sizes.of(-100), 5_000, 0, "", "ops", 0))));
+        Terms terms = terms(100, 10_000, 1_000);
+        long order = shard.submit(terms.with(terms.options().withReduceOnly(true)));
+        shard.a.reports(ChildState.FILLED, 10, fill("x1", 10));
+        Terms rest = new Terms(Side.BUY, Outcome.YES, 90_00, 5_200, TimeInForce.GTC, 0);
+        shard.submit(rest.with(rest.options().withVenues(List.of("A"))));
+        shard.a.reports(ChildState.FILLED, 90, fill("x2", 90));
+
+        run(1_100);
+
+        assertThat(shard.order(order).stop()).isEqualTo(Stop.NOTHING_TO_CLOSE);
     }
 
     @Test

@@ -358,6 +358,24 @@ class StopsTest {
     }
 
     @Test
+    void anOfferRestsWhatAClosingOneThatRestsLeaves() {
+        hold("A", 1_000);
+        long order = shard.submit(closing(stop(Side.SELL, Outcome.YES, 4_500, 4_500)));
+        fall();
+        playVenue(100);
+
+        Terms ordinary = TestOrders.terms(Side.SELL, 1_000, 7_000, TimeInForce.GTC);
+        long offer = shard.submit(ordinary.with(ordinary.options().withVenues(List.of("A"))));
+        playVenue(5_000);
+
+        assertThat(shard.a.cancels).isEmpty();
+        assertThat(shard.order(offer).reserved()).isEqualTo(900_00);
+        shard.cancel(order);
+        playVenue(1_000);
+        assertThat(shard.order(offer).reserved()).isEqualTo(1_000_00);
+    }
+
+    @Test
     void aSlicedClosingOneOutlivesItsSlicesBesideACloseThatRests() {
         holdAndOffer(closing(TestOrders.terms(Side.SELL, 100, 7_000, TimeInForce.GTC)));
         ExtraTerms sliced = ExtraTerms.NONE.withStopPrice(4_500).withSliceMillis(2_000);

@@ -9,6 +9,7 @@ import io.crossvenue.core.ledger.OrderEdit;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Released;
+import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.SliceSchedule;
 import io.crossvenue.core.position.TraderPosition;
 import java.util.HashMap;
@@ -123,16 +124,20 @@ final class SliceTimers {
             if (book.state() == Book.State.OPEN
                     && !liquidity.halted(book)
                     && liquidity.availability(book) != Availability.AWAY
-                    && (!order.terms().options().reduceOnly() || isHeldAt(book, order))) {
+                    && (!order.terms().options().reduceOnly() || mayCloseAt(book, order))) {
                 return !proposals.ledger().history().holds(order);
             }
         }
         return false;
     }
 
-    private boolean isHeldAt(Book book, Order close) {
+    /** Any venue will do for a close that has nothing left to close, since its next slice then ends it. */
+    private boolean mayCloseAt(Book book, Order close) {
         TraderPosition position =
                 proposals.ledger().positions().of(close.holder(), close.key().contract());
-        return close.terms().yesSide().cost(position.sizeOn(book.venue())) < 0;
+        Side side = close.terms().yesSide();
+        return side.cost(position.sizeOn(book.venue())) < 0
+                || side.cost(position.size()) >= 0
+                || liquidity.books(close).stream().noneMatch(other -> side.cost(position.sizeOn(other.venue())) < 0);
     }
 }

@@ -14,8 +14,10 @@ import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.plan.Offer;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -71,7 +73,8 @@ final class YieldingCloses {
                     net -= leg.size();
                 }
             } else if (step instanceof PlanStep.Rest rest
-                    && (rest.size() > Math.min(net, room(key, terms, rest.book())) || stopIsWaiting(order))) {
+                    && (rest.size() > Math.min(net, room(key, terms, rest.book()))
+                            || rest.size() > mostResting(key, terms, rest.book()))) {
                 wanted.merge(rest.book().venue(), rest.size(), Long::sum);
                 wait = new PlanStep.Wait(PlanStep.Reason.CLOSE_LEAVING, rest.size(), forNs);
             }
@@ -153,13 +156,30 @@ final class YieldingCloses {
                 .toList();
     }
 
-    /** Whether a stop has yet to place what orders on this one's side have left for it. */
-    private boolean stopIsWaiting(Order order) {
-        return waitingBeside(order).keySet().stream()
-                .map(proposals.ledger().orders()::byNumber)
-                .anyMatch(other -> other != null
-                        && other.terms().options().reduceOnly()
-                        && other.terms().yesSide() == order.terms().yesSide());
+    /** The most that an ordinary order may rest in the book beside triggered stops, which do not leave for it. */
+    long mostResting(PositionKey key, Terms terms, Book book) {
+        if (!waitingIn.containsKey(key) && room(key, terms, book) >= terms.size()) {
+            return Long.MAX_VALUE;
+        }
+        ClosingRoom room = Closable.room(proposals.ledger(), key, terms, 0);
+        Set<String> stopsVenues = new HashSet<>();
+        for (Order close : proposals.ledger().orders().closing(key)) {
+            if (close.terms().yesSide() != terms.yesSide()) {
+                continue;
+            }
+            Wanted wanted = waitingBeside(close).get(close.number());
+            if (wanted != null) {
+                room = room.plus(wanted.byVenue(), -1);
+                stopsVenues.addAll(wanted.byVenue().keySet());
+            }
+            if (isStop(close.terms())) {
+                close.unsettledChildren().forEach(child -> stopsVenues.add(child.venue()));
+            } else {
+                room = without(room, close.unsettledChildren());
+            }
+        }
+        long there = stopsVenues.contains(book.venue()) ? room.on(book.venue()) : Long.MAX_VALUE;
+        return stopsVenues.isEmpty() ? Long.MAX_VALUE : Math.max(0, Math.min(there, room.net()));
     }
 
     /** Of two closes on one side. Among stops the bolder goes first, since the market may have passed the other's limit. */
