@@ -34,7 +34,7 @@ public final class Settlements {
 
     private static final String READ_AGAIN =
             " Read them all again with covered=true, and compare the sums with what you have paid for the contracts that it covers."
-                    + " Leave other contracts as they are";
+                    + " Take nothing back for other contracts, and if one's rows come again, count what you have paid against them";
 
     /** Only full ones. Old ones can have gaps between them. */
     private final List<SettlementPage> pages = new ArrayList<>();

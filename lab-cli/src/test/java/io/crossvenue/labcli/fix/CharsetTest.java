@@ -3,6 +3,8 @@ package io.crossvenue.labcli.fix;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.labcli.TestCluster;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -44,10 +46,19 @@ class CharsetTest {
     }
 
     @Test
-    void aBrokersAccountIsReadInTheDeclaredCharsetAndGuardsItsCancel() throws Exception {
-        String name = "JOSÉ\u00a0SILVA"; // These bytes are valid UTF-8 too.
+    void aBrokersAccountIsNeverGuessedAndGuardsItsCancel() throws Exception {
+        String name = "JOSÉ SILVA";
+        // In ISO-8859-1, both are valid UTF-8 too. The second is how the router itself writes a Cyrillic name.
+        List<String> ambiguous = List.of(
+                "JOSÉ\u00a0SILVA", new String("иван".getBytes(StandardCharsets.UTF_8), StandardCharsets.ISO_8859_1));
         CLUSTER.call(0, "PUT", "/v1/admin/traders/T2", CLUSTER.info().operatorKey(), Map.of("role", "broker"));
         try (QuickFixClient engine = engine(2, "LogonTag1=347=ISO-8859-1")) {
+            for (String either : ambiguous) {
+                engine.send(ORDER.replace("Zürich", either) + "C2");
+                engine.send("35=q|11=all|530=7|1=" + either);
+            }
+            engine.await("four Rejects", () -> engine.complaints.size() == 4);
+            assertThat(engine.complaints).allMatch(reject -> reject.contains("log on with MessageEncoding(347)=UTF-8"));
             engine.send(ORDER.replace("Zürich", name) + "C2");
             engine.expect("150=0|1=" + name);
             assertThat(CLUSTER.call(0, "GET", "/v1/orders", CLUSTER.key(2), null)

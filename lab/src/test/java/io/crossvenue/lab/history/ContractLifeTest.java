@@ -136,6 +136,11 @@ class ContractLifeTest {
                 .anyMatch(alert -> alert.text().endsWith("admin resolve C0 --venue alder --payout 0.00")));
         change(new DeskChange.CorrectResult(new Payout("C0", "alder", 0, false, 0)));
         assertThat(retiredCashMicros()).isEqualTo(paid - 10_000_000);
+
+        routers.play(new VenueEvent.Resolve("C0", BigDecimal.ONE));
+
+        routers.await(() -> routers.ask(front -> front.health(0)).alerts().stream()
+                .anyMatch(alert -> alert.text().endsWith("admin resolve C0 --venue alder --payout 1.00")));
     }
 
     private long retiredCashMicros() {

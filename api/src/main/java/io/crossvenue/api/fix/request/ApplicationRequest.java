@@ -2,9 +2,7 @@ package io.crossvenue.api.fix.request;
 
 import io.crossvenue.api.fix.session.Inbound;
 import io.crossvenue.core.order.Order;
-import io.crossvenue.fix.FixWriter;
 import io.crossvenue.fix.Tag;
-import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
 /** What a trader's application message asks for. */
@@ -50,7 +48,7 @@ public sealed interface ApplicationRequest {
                         Origin.of(message, PositionList.POS_REQ_ID),
                         message.number(PositionList.POS_REQ_TYPE, 0, 3) == 0 && !subscribes(message),
                         Filter.read(message).symbol(),
-                        message.optionalText(Tag.ACCOUNT));
+                        message.account());
             case "e" ->
                 new ContractStatus(
                         Origin.of(message, ContractStatus.SECURITY_STATUS_REQ_ID),
@@ -79,15 +77,10 @@ public sealed interface ApplicationRequest {
     /** OrderCancelRequest. */
     record Cancel(
             Origin origin, OrderTarget target, @Nullable String account) implements Change {
-        /** An account that ISO-8859-1 cannot hold went out as UTF-8, and an engine may send those bytes back. */
         public boolean namesAnotherCustomerThan(Order order) {
-            String own = order.terms().options().account();
             return account != null
                     && order.forCustomer()
-                    && !account.equals(own)
-                    && (FixWriter.isLatin1(own)
-                            || !account.equals(
-                                    new String(own.getBytes(StandardCharsets.UTF_8), StandardCharsets.ISO_8859_1)));
+                    && !account.equals(order.terms().options().account());
         }
     }
 
@@ -159,7 +152,7 @@ public sealed interface ApplicationRequest {
                     message.has(Tag.SIDE) ? message.oneOf(Tag.SIDE, Codes.SIDES) : 0,
                     message.optionalText(Tag.ORDER_ID),
                     message.optionalText(Tag.CL_ORD_ID),
-                    message.optionalText(Tag.ACCOUNT));
+                    message.account());
         }
 
         public boolean wants(Order order) {

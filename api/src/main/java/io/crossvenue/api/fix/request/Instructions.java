@@ -31,7 +31,7 @@ public record Instructions(
 
     static Instructions read(Inbound message) {
         return new Instructions(
-                message.optionalText(Tag.ACCOUNT),
+                message.account(),
                 message.optionalText(Tag.EXEC_INST),
                 message.optionalText(Tag.EX_DESTINATION),
                 message.has(Tag.WORK_FOR_MS) ? message.number(Tag.WORK_FOR_MS) : null,

@@ -32,7 +32,7 @@ public record MassCancelFields(
                 message.oneOf(Tag.MASS_CANCEL_REQUEST_TYPE, "1234567"),
                 symbol,
                 message.has(Tag.SIDE) ? message.oneOf(Tag.SIDE, Codes.SIDES) : 0,
-                message.optionalText(Tag.ACCOUNT),
+                message.account(),
                 message.has(Tag.TRANSACT_TIME) ? message.micros(Tag.TRANSACT_TIME) : 0,
                 Unsupported.inMassCancel(message, symbol != null));
     }

@@ -49,6 +49,18 @@ public record Inbound(FixFields fields, SessionCharset charset) {
         return has(tag) ? text(tag) : null;
     }
 
+    /** Account(1), which must be exact, since another reading would be another customer. */
+    public @Nullable String account() {
+        String name = optionalText(Tag.ACCOUNT);
+        if (name != null && charset.isAmbiguous(fields, Tag.ACCOUNT)) {
+            throw new BadField(
+                    Tag.ACCOUNT,
+                    BadField.WRONG_VALUE,
+                    "Account(1) is one name in ISO-8859-1 and another in UTF-8; log on with MessageEncoding(347)=UTF-8");
+        }
+        return name;
+    }
+
     /** A character, of those that FIX 4.4 defines for the tag. */
     public char oneOf(int tag, String defined) {
         char value = read(tag, () -> fields.character(tag));

@@ -29,13 +29,6 @@ final class SessionCharset {
     }
 
     String text(FixFields fields, int tag) {
-        if (tag == Tag.ACCOUNT && declares("ISO-8859-1")) {
-            // Some names are valid in both charsets, and the other reading would be another customer.
-            String name = fields.text(tag, StandardCharsets.ISO_8859_1);
-            if (name.chars().noneMatch(Character::isISOControl)) {
-                return name;
-            }
-        }
         String text = fields.text(tag);
         // Text that ISO-8859-1 cannot hold went out as UTF-8, and comes back so.
         if (text.indexOf(NOT_UTF_8) < 0 && !(declares("ISO-8859-1") && FixWriter.isLatin1(text))) {
@@ -45,6 +38,15 @@ final class SessionCharset {
         }
         link.writeLatin1();
         return fields.text(tag, StandardCharsets.ISO_8859_1);
+    }
+
+    /** Whether these bytes are one name in the declared charset, and another as the UTF-8 that this session also sends. */
+    boolean isAmbiguous(FixFields fields, int tag) {
+        if (!declares("ISO-8859-1")) {
+            return false;
+        }
+        String declaredText = fields.text(tag, StandardCharsets.ISO_8859_1);
+        return !declaredText.equals(text(fields, tag)) && declaredText.chars().noneMatch(Character::isISOControl);
     }
 
     private boolean declares(String name) {

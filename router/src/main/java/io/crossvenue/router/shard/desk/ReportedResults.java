@@ -6,6 +6,7 @@ import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.DeskChanges;
 import io.crossvenue.core.desk.Payout;
 import io.crossvenue.core.desk.Resolution;
+import io.crossvenue.core.desk.Retired;
 import io.crossvenue.core.desk.Revision;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.ledger.Ledger;
@@ -72,7 +73,7 @@ public final class ReportedResults {
             while (books.hasNext() && unsaved.size() < DeskChanges.SLICE_ROWS) {
                 Book book = books.next();
                 Payout saved = desk.ends().lastResults(book.contract()).reportedBy(book.venue());
-                if (saved != null && saved.price() == book.payout()) {
+                if (saved != null && saved.price() == book.payout() && !correctedSinceRetirement(desk, book)) {
                     books.remove();
                 } else if (market.onlyWatches(book)) {
                     books.remove();
@@ -90,6 +91,13 @@ public final class ReportedResults {
                             DeskChange.IfStillAt.guarding(desk.version(), new DeskChange.Resolve(unsaved)));
         }
         lastAsked = new HashSet<>(unsaved);
+    }
+
+    /** A venue's reports are not saved after that, so its saved one may be a word that it has taken back. */
+    private boolean correctedSinceRetirement(Desk desk, Book book) {
+        Retired gone = desk.ends().retired(book.contract());
+        Payout paid = gone == null ? null : gone.results().on(book.venue());
+        return gone != null && paid != null && paid.atMicros() > gone.atMicros() && market.onlyWatches(book);
     }
 
     /** It is left to an operator, since a venue may have given a retired contract's symbol to its next market. */
