@@ -20,6 +20,7 @@ import io.crossvenue.core.venue.VenueOrder;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class IcebergTest {
     private final TestShard shard = new TestShard(Finality.ORDERED);
@@ -42,6 +43,17 @@ class IcebergTest {
         shard.a.tells(first.childId(), ChildState.WORKING, 60, fill("x2", 11));
         assertThat(sizes(order)).containsExactly(100L, 60L);
         assertThat(shard.order(order).status()).isEqualTo(Status.WORKING);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a refill does not look at what it leaves", withExceptions = AssertionError.class)
+    void itLeavesNoRestUnderTheLeastSize() {
+        List.of("A", "B").forEach(venue -> shard.market.feed(venue).publish(0, new ListingTerms(100, 5_00, Fees.FREE)));
+        long order = iceberg(23, 10);
+
+        shard.a.reports(ChildState.FILLED, 10, fill("x1", 10));
+
+        assertThat(sizes(order)).containsExactly(10L, 8L);
     }
 
     @Test

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A request must not cost the shard's thread a decision for each of its trader's closes. */
 class ManyClosesTest {
@@ -56,6 +57,15 @@ class ManyClosesTest {
 
         assertThat(shard.order(sale).isFinal()).isTrue();
         assertThat(shard.entriesWanted).as("orders woken").isLessThan(CLOSES);
+    }
+
+    @Test
+    @ExpectedToFail(value = "it visits and withdraws every close on the venue", withExceptions = AssertionError.class)
+    void aSaleThatNeedsOneClosesSizeWithdrawsOnlyThatOne() {
+        shard.submit(new Terms(Side.SELL, Outcome.YES, 11_00, 7_000, TimeInForce.GTC, 0));
+        shard.waitMillis(50);
+
+        assertThat(shard.a.cancels).hasSize(1);
     }
 
     @Test

@@ -24,6 +24,7 @@ import io.crossvenue.core.order.TimeInForce;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SlicesTest {
     private final TestShard shard = new TestShard(Finality.ORDERED);
@@ -98,6 +99,17 @@ class SlicesTest {
         run(1_100);
 
         assertThat(shard.order(order).stop()).isEqualTo(Stop.NOTHING_TO_CLOSE);
+    }
+
+    @Test
+    @ExpectedToFail(value = "each share is rounded down, so the rest comes last", withExceptions = AssertionError.class)
+    void aSmallAmendedSizeStaysSpread() {
+        long order = sliced(400, 20_000, 1_000);
+        shard.amend(order, new Amendment("less", 25_00, 0));
+
+        run(10_500);
+
+        assertThat(released(order)).isBetween(22L, 23L);
     }
 
     @Test

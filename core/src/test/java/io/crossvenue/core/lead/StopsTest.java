@@ -31,6 +31,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A bids 0.50 and B 0.49, and both bid 0.44 behind that. Most stops sell once the best bid is at 0.45. */
 class StopsTest {
@@ -373,6 +374,40 @@ class StopsTest {
         shard.cancel(order);
         playVenue(1_000);
         assertThat(shard.order(offer).reserved()).isEqualTo(1_000_00);
+    }
+
+    @Test
+    @ExpectedToFail(value = "free size on any venue counts as enough", withExceptions = AssertionError.class)
+    void aClosingOneClearsTheVenueThatHasTheBids() {
+        hold("A", 100);
+        hold("B", 100);
+        Terms profit = closing(TestOrders.terms(Side.SELL, 100, 7_000, TimeInForce.GTC));
+        shard.submit(profit.with(profit.options().withVenues(List.of("A"))));
+        long order = shard.submit(closing(stop()));
+
+        bid(shard.b, 4_400, 0);
+        fall();
+        playVenue(1_000);
+
+        assertThat(shard.order(order).filled()).isEqualTo(100_00);
+    }
+
+    @Test
+    @ExpectedToFail(value = "each stop asks for the same close to leave", withExceptions = AssertionError.class)
+    void closingOnesThatTriggerTogetherWithdrawTheirClosesTogether() {
+        hold("A", 2_000);
+        for (int lot = 0; lot < 20; lot++) {
+            shard.submit(closing(TestOrders.terms(Side.SELL, 100, 7_000, TimeInForce.GTC)));
+            shard.a.reports(ChildState.WORKING, 0);
+        }
+        for (int lot = 0; lot < 10; lot++) {
+            shard.submit(closing(stop()));
+        }
+
+        fall();
+        shard.waitMillis(50);
+
+        assertThat(shard.a.cancels).hasSize(10);
     }
 
     @Test
