@@ -16,6 +16,7 @@ Only the chosen ones were built.
 
 ## What it costs
 - A trader whose close rests at a silent venue cannot sell that size elsewhere until the venue answers. The size counts as sold meanwhile, as every unanswered child's does.
+- A triggered stop waits in the same way for its trader's ordinary offer at a silent venue. A model-run tester showed one that missed a bid of 0.44 for that, where the old code sold at once. Ignoring the offer after a second was the other choice, and we declined it: the offer may have filled, and the stop would then open a short.
 - An ordinary order that needs a resting close's size waits one cancel's round trip, on any venue.
 - A program that closes opposite parts must name the venue.
 - Orders in positions that have no close pay nothing.
