@@ -32,7 +32,7 @@
 
 **How it showed.** While the lists could not be read, markets traded at their last fee for as long as that lasted. A fill then broke its limit, if the configured fee was lower than the new one.
 
-**Fix.** No market is shown until both lists have been read. If either is over 15 s old, all markets count as paused until it is read again.
+**Fix.** No market is shown until both lists have been read. If either is over 15 s old, all markets count as paused until it is read again. ([Their prices still count.](kalshi-unknown-fee-fires-stops.md))
 
 **Cost.** Kalshi takes no new child while those two reads fail. One read that fails or hangs costs nothing.
 

@@ -28,7 +28,9 @@ public interface FeedSession {
         CLOSED,
         UNLISTED,
         /** Its trading has stopped for now, and its orders wait as in a halt of the venue. */
-        PAUSED
+        PAUSED,
+        /** It trades, and its levels follow. But its fee is not known, so it takes no child, and its orders wait as in a pause. */
+        FEE_UNKNOWN
     }
 
     /** What the router hears. Prices are the venue's own, in ten-thousandths of a dollar. */

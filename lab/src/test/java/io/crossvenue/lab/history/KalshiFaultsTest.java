@@ -8,10 +8,15 @@ import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Child;
+import io.crossvenue.core.order.ExtraTerms;
 import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.core.order.Outcome;
+import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Stop;
+import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.order.TimeInForce;
 import io.crossvenue.core.plan.ListingState;
 import io.crossvenue.core.plan.MergedBook;
 import io.crossvenue.venue.config.Fault;
@@ -317,6 +322,36 @@ class KalshiFaultsTest {
         routers.runFor(20_000);
 
         expectOnlyTheOrderToEnd();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aStopGoesByKalshisPricesWhileItsFeesAreUnknown(boolean restart) {
+        Routers two = Routers.onKalshi(1, Map.of("protocol", "kalshi"), "birch");
+        AtomicBoolean failing = new AtomicBoolean();
+        UnaryOperator<String> rule = answer ->
+                failing.get() && answer.contains("event_fee_changes") ? answer.replace("200 OK", "503 No") : answer;
+        two.nodes.forEach(node -> node.faults.dialsWith = handler -> KalshiFront.ifHttp(handler, rule));
+        two.restartVenueWith(Map.of("protocol", "kalshi"));
+        two.startBirch();
+        two.offerAt("0.40");
+        PlainVenues.offer(two.birch, "C0", "0.55");
+        two.runFor(10_000);
+        Terms stop = new Terms(Side.BUY, Outcome.YES, 10_00, 6_000, TimeInForce.GTC, 0)
+                .with(OrderOptions.NONE.with(ExtraTerms.NONE.withStopPrice(5_200)));
+        two.ask(front -> front.submit(Routers.key("stop"), stop));
+
+        failing.set(true);
+        if (restart) {
+            two.nodes.forEach(node -> node.host.kill());
+            two.nodes.forEach(Routers.Node::start);
+        }
+        two.runFor(30_000);
+        assertThat(two.order("stop").children()).isEmpty();
+
+        two.offerAt("0.53");
+        two.runFor(5_000);
+        assertThat(two.order("stop").children()).extracting(Child::venue).containsOnly("birch");
     }
 
     /** A close is the commonest cancel, and Kalshi's stream names it as the cause. */

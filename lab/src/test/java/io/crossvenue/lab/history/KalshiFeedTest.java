@@ -335,7 +335,7 @@ class KalshiFeedTest implements FeedSession.Listener {
         world.runFor(Duration.ofSeconds(12));
         assertThat(states.get(0)).isEqualTo(SymbolState.OPEN);
         world.runFor(Duration.ofSeconds(2));
-        assertThat(states.get(0)).isEqualTo(SymbolState.PAUSED);
+        assertThat(states.get(0)).isEqualTo(SymbolState.FEE_UNKNOWN);
 
         rewrite = answer -> answer;
         world.runFor(Duration.ofSeconds(9));

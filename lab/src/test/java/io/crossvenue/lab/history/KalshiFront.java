@@ -32,6 +32,19 @@ final class KalshiFront {
         routers.nodes.forEach(node -> node.faults.dialsWith = handler -> new KalshiFront(rule).before(handler));
     }
 
+    /** The same for one connection, which is left alone unless its first bytes are HTTP. */
+    static Connection.Handler ifHttp(Connection.Handler handler, UnaryOperator<String> rule) {
+        List<Connection.Handler> chosen = new ArrayList<>();
+        return FaultyAdapter.proxy(Connection.Handler.class, (proxy, method, given) -> {
+            if (chosen.isEmpty() && method.getName().equals("received")) {
+                String first =
+                        ISO_8859_1.decode(((ByteBuffer) given[0]).duplicate()).toString();
+                chosen.add(first.startsWith("HTTP") ? new KalshiFront(rule).before(handler) : handler);
+            }
+            return method.invoke(chosen.isEmpty() ? handler : chosen.get(0), given);
+        });
+    }
+
     static Network rewritingAnswers(Network network, UnaryOperator<String> rule) {
         return FaultyAdapter.proxy(Network.class, (proxy, method, given) -> {
             given[2] = new KalshiFront(rule).before((Connection.Handler) given[2]);

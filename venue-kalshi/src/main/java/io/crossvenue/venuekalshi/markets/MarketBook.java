@@ -11,7 +11,7 @@ import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** One market's book. Kalshi sends changes and the router wants totals. The router sees it only while the market trades, and once its fee has been read. */
+/** One market's book. Kalshi sends changes and the router wants totals. The router sees it only while the market trades, and once its fee has been read or is in doubt. */
 final class MarketBook {
     final String ticker;
     final MarketNews news = new MarketNews();
@@ -30,7 +30,7 @@ final class MarketBook {
 
     private boolean feeRead;
 
-    /** Its fee was read, and may have changed unseen since, so it counts as paused. */
+    /** Its fee may have changed unseen, so the router sees its prices and sends it no child. */
     private boolean feeInDoubt;
 
     private @Nullable FeeSchedule fee;
@@ -84,10 +84,12 @@ final class MarketBook {
 
     /** It lasts until the next {@link #charge}. */
     void doubtFee() {
-        feeInDoubt |= feeRead;
-        feeRead = false;
-        if (described && feeInDoubt) {
-            show();
+        if (!feeInDoubt) {
+            feeInDoubt = true;
+            feeRead = false;
+            if (shown()) {
+                show();
+            }
         }
     }
 
@@ -139,7 +141,11 @@ final class MarketBook {
     }
 
     private boolean shown() {
-        return described && hasSnapshot && feeRead && market != null && market.state() == FeedSession.SymbolState.OPEN;
+        return described
+                && hasSnapshot
+                && (feeRead || feeInDoubt)
+                && market != null
+                && market.state() == FeedSession.SymbolState.OPEN;
     }
 
     private void show() {
@@ -150,13 +156,15 @@ final class MarketBook {
             if (market.payout() != null) {
                 router.resolved(key, market.payout());
             }
-        } else if (malformed || feeInDoubt) {
+        } else if (malformed) {
             router.reset(key, FeedSession.SymbolState.PAUSED);
         } else if (shown()) {
-            router.reset(key, FeedSession.SymbolState.OPEN);
+            router.reset(key, feeInDoubt ? FeedSession.SymbolState.FEE_UNKNOWN : FeedSession.SymbolState.OPEN);
             bids.forEach((price, size) -> router.level(key, true, price, size));
             asks.forEach((price, size) -> router.level(key, false, price, size));
-            router.terms(key, new ListingTerms(market.tick(), 0, fee), market.grid());
+            if (feeRead) {
+                router.terms(key, new ListingTerms(market.tick(), 0, fee), market.grid());
+            }
         }
     }
 

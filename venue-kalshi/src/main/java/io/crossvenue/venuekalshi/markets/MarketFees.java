@@ -2,6 +2,7 @@ package io.crossvenue.venuekalshi.markets;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
+import io.crossvenue.core.Time;
 import io.crossvenue.core.money.FeeSchedule;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.venuekalshi.link.RestPool;
@@ -32,6 +33,9 @@ final class MarketFees {
     private static final int EVENTS_PER_READ = 50;
     private static final int EARLY_READS = 4;
 
+    /** Stops wait only 2 s for a book, so a new feed shows its prices after this long even without the lists. */
+    private static final long LISTS_AWAITED_NS = 1_000 * Time.MILLIS;
+
     /** A higher fee counts so much sooner, for the children that are on their way when it takes effect. */
     private static final long RISE_AHEAD_MICROS = 1_000_000;
 
@@ -49,6 +53,7 @@ final class MarketFees {
     private long lastTurnMicros;
     private int earlyReads;
     private boolean listsAreFresh;
+    private boolean warned;
 
     MarketFees(Loop loop, RestPool reads, RecentFees recent, LongSupplier venueMicros) {
         this.venueMicros = venueMicros;
@@ -118,8 +123,12 @@ final class MarketFees {
         listsAreFresh = recent.listsAreFresh(venueMicros.getAsLong());
         if (listsAreFresh && !were) {
             booksByEvent.keySet().forEach(this::publish);
-        } else if (were && !listsAreFresh && !booksByEvent.isEmpty()) {
-            LOG.warn("Kalshi's lists of fee changes cannot be read, so its markets count as paused");
+            warned = false;
+        } else if (!listsAreFresh && !booksByEvent.isEmpty() && (were || loop.nowNs() - madeNs >= LISTS_AWAITED_NS)) {
+            if (!warned) {
+                LOG.warn("Kalshi's lists of fee changes have not been read lately, so its markets take no child");
+                warned = true;
+            }
             booksByEvent.values().forEach(books -> books.forEach(MarketBook::doubtFee));
         }
     }

@@ -42,7 +42,7 @@ public record Marks(Ledger ledger, Liquidity liquidity) {
     /** Without the tightest venue, the middle of the rest can be far from any price that has traded. */
     private boolean hasEveryBook(String contract) {
         for (Book book : liquidity.books(contract)) {
-            boolean shown = book.state() == Book.State.OPEN && !book.halted() && !book.stale();
+            boolean shown = book.state() == Book.State.OPEN && !book.haltedForAll() && !book.stale();
             if (!shown && book.state() != Book.State.UNLISTED) {
                 return false;
             }

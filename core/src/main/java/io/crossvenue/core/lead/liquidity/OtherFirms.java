@@ -131,7 +131,7 @@ public final class OtherFirms {
     }
 
     boolean counts(Book book) {
-        return !book.halted() && !liquidity.crossed.suspect(book);
+        return !book.haltedForAll() && !liquidity.crossed.suspect(book);
     }
 
     private boolean has(Book book, Side maker, int price, long shown, OwnSizes desks) {
