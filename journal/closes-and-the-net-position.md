@@ -21,5 +21,9 @@ Only the chosen ones were built.
 - A program that closes opposite parts must name the venue.
 - Orders in positions that have no close pay nothing.
 
+## What the campaign found
+- Seeds 16 and 88 reached `INTENT_REFUSED`. A close's size was worked out before earlier closes had their turn, so it is now capped again for each plan.
+- Seed 509 was a false alarm of the audit's new bound. The net position was 0.9, and an operator had made the listing's step a whole contract. The audit already counted a venue's part in whole contracts for that reason, and now counts the net position so too.
+
 ## A wrong first guess
 The net cap alone would have made a stop worse off. Its trader's ordinary offer on another venue had not counted against it before, and now would have [ended it](bugs/stop-dies-beside-an-offer.md). So both were fixed together.

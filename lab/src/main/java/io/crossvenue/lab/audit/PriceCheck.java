@@ -110,8 +110,9 @@ final class PriceCheck {
     /** Size that the order left unfilled is a loss, even at its very limit, unless it is less than the venue's step. */
     private boolean endedShort(Miss miss, long sizeMax) {
         long barred = Math.max(0, miss.submit.size - sizeMax);
-        return !run.outages.stoppedForALoss(miss.parent.id)
-                && unused(miss) - barred >= run.venue(miss.side.venue()).sizeStep();
+        // As for a venue's part, a position counts in whole contracts, since its listing's step may be coarser.
+        long step = barred > 0 ? Line.CONTRACT : run.venue(miss.side.venue()).sizeStep();
+        return !run.outages.stoppedForALoss(miss.parent.id) && unused(miss) - barred >= step;
     }
 
     private long unused(Miss miss) {
