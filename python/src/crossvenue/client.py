@@ -127,7 +127,7 @@ class Client:
         if options.get("display_size") is not None:
             options["display_size"] = arguments.number("display_size", options["display_size"])
         name = UnsentId(self.new_id()) if client_order_id is None else client_order_id
-        decided = self._routers.clock.decide()
+        decided, sequence = self._routers.clock.decide(), self._routers.clock.number_of_order()
         body = {
             "clientOrderId": name,
             "contract": contract,
@@ -138,7 +138,8 @@ class Client:
             "enterBy": decided + timedelta(seconds=enter_within),
             **{_camel_case(option): value for option, value in options.items()},
         }
-        request = Request("POST", "/v1/orders", body=body, decided=decided, may_repeat=not isinstance(name, UnsentId))
+        may_repeat = not isinstance(name, UnsentId)
+        request = Request("POST", "/v1/orders", body=body, decided=decided, may_repeat=may_repeat, sequence=sequence)
         try:
             return self._read(await self._enter(request, body, enter_within + self._patience))
         except OutcomeUnknown as error:
@@ -251,8 +252,13 @@ class Client:
 
     async def change(self, method: str, path: str, body: Json | None = None, /, **query: str) -> Json:
         """Any change that is safe to repeat. Every attempt says when it was decided, so none undoes a later change."""
-        decided = self._routers.clock.decide(late=(method, path) == ("DELETE", "/v1/orders"))
-        request = Request(method, path, arguments.query(query), body, decided, urgent=method == "DELETE")
+        clock, urgent = self._routers.clock, method == "DELETE"
+        sequence: str | None
+        if urgent and path == "/v1/orders" and "clientOrderId" not in query:
+            decided, sequence = clock.decide_cancel_all()
+        else:
+            decided, sequence = clock.decide(), clock.number_of_order() if method == "POST" else None
+        request = Request(method, path, arguments.query(query), body, decided, urgent=urgent, sequence=sequence)
         return await self._repeater.send(request, self._patience)
 
     async def _enter(self, submit: Request, terms: Json, patience: float) -> Json:

@@ -34,6 +34,7 @@ class Request:
     decided: datetime | None = None
     urgent: bool = False
     may_repeat: bool | None = None
+    sequence: str | None = None
 
 
 @dataclass(frozen=True)
@@ -184,6 +185,8 @@ class Routers:
 
     async def attempt(self, url: str, request: Request, seconds: float = ANSWER_SECONDS) -> Answer:
         headers = {"Crossvenue-Decided": time_text(request.decided)} if request.decided else {}
+        if request.sequence:
+            headers["Crossvenue-Sequence"] = request.sequence
         if request.may_repeat is not None:
             headers["Crossvenue-May-Repeat"] = "true" if request.may_repeat else "false"
         data = None if request.body is None else json.dumps(request.body, default=_encode)

@@ -106,6 +106,10 @@ export async function getPatiently(path, query) {
 /** Waits as long as is due between two attempts. */
 export const pause = () => new Promise((resolve) => setTimeout(resolve, REPEAT_EVERY_MS));
 
+/** A cancel-all is dated late and an order early, so numbers put this page's own in order. */
+const PAGE = Math.floor(Math.random() * Number.MAX_SAFE_INTEGER);
+let decisions = 0;
+
 /**
  * The headers of a change that the user has just decided on. With them, no router applies it over a later change.
  * @param {string | null} [seen] the desk's revision that the user was looking at
@@ -126,7 +130,9 @@ export function decidedNow(seen, cancelsAll) {
  */
 export async function deliver(method, path, body, { about, kind, unsent, seen, onRepeat } = { about: path }) {
   const earlier = doubts.like({ method, path, body });
-  const doubt = { about, kind, unsent, method, path, body, headers: decidedNow(seen, method === "DELETE" && path === "/v1/orders") };
+  const headers = decidedNow(seen, method === "DELETE" && path === "/v1/orders");
+  if (path.split("?")[0] === "/v1/orders") headers["Crossvenue-Sequence"] = `${PAGE}.${++decisions}`;
+  const doubt = { about, kind, unsent, method, path, body, headers };
   doubts.attend(doubt);
   if (earlier) doubts.remove(earlier); // This one stands for both.
   try {

@@ -11,12 +11,19 @@ public record ChangeDate(long earliestMicros, long latestMicros, long source, lo
     /** For a change that nothing can overtake, and those that releases up to 0.3.0 stored. */
     public static final ChangeDate NONE = at(0);
 
+    /** A date that its client states has a negative source. From here down, the source names a client that numbers its changes. */
+    public static final long NUMBERED_SOURCES = -(1L << 60);
+
     public static ChangeDate at(long micros) {
         return new ChangeDate(micros, micros, 0, 0);
     }
 
     public boolean sharesSourceWith(ChangeDate other) {
         return source != 0 && source == other.source;
+    }
+
+    public boolean isNumbered() {
+        return source <= NUMBERED_SOURCES;
     }
 
     /** A request can make several changes, as an upload does. */

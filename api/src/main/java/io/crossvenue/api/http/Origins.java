@@ -57,6 +57,7 @@ final class Origins {
                                 "content-type",
                                 TimingHeaders.DECIDED,
                                 TimingHeaders.MAY_REPEAT,
+                                TimingHeaders.SEQUENCE,
                                 TimingHeaders.SEEN))
                 .putHeader(HttpHeaders.ACCESS_CONTROL_MAX_AGE, "600");
         HttpAnswer.empty(204).send(response);

@@ -7,6 +7,8 @@ import io.crossvenue.router.call.Timing;
 import io.vertx.core.http.HttpServerResponse;
 import java.util.List;
 import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The headers by which a client says when its user decided on a change, and what they were looking at. */
@@ -15,11 +17,16 @@ public final class TimingHeaders {
     /** Only {@code false} says that a submit's id was first used at its date. With no such word, any submit may be a repeat. */
     public static final String MAY_REPEAT = "Crossvenue-May-Repeat";
 
+    /** A client's own number for itself, a dot, and the place of this decision among its others. */
+    public static final String SEQUENCE = "Crossvenue-Sequence";
+
     public static final String SEEN = "Crossvenue-Seen";
     public static final String REVISION = "Crossvenue-Revision";
 
     /** Where a stream or an export can be taken up again. */
     public static final String CURSOR = "Crossvenue-Cursor";
+
+    private static final Pattern CLIENT_AND_NUMBER = Pattern.compile("([0-9]{1,16})\\.([0-9]{1,16})");
 
     private TimingHeaders() {}
 
@@ -28,6 +35,13 @@ public final class TimingHeaders {
         String decided = single(headers, DECIDED);
         String seen = single(headers, SEEN);
         Timing timing = decided == null ? arrived : arrived.decidedAt(Words.micros(DECIDED, decided));
+        String sequence = single(headers, SEQUENCE);
+        if (sequence != null) {
+            Matcher parts = CLIENT_AND_NUMBER.matcher(sequence);
+            Refusal.require(parts.matches(), SEQUENCE + " must be two numbers of up to 16 digits, with a dot between them");
+            Refusal.require(decided != null, SEQUENCE + " needs " + DECIDED);
+            timing = timing.numbered(Long.parseLong(parts.group(1)), Long.parseLong(parts.group(2)));
+        }
         String mayRepeat = single(headers, MAY_REPEAT);
         if (!"false".equals(mayRepeat)) {
             Refusal.require(mayRepeat == null || mayRepeat.equals("true"), MAY_REPEAT + " must be true or false");

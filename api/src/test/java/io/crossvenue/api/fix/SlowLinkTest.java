@@ -177,6 +177,44 @@ class SlowLinkTest {
         assertThat(bench.cluster.named("later").stop()).isNull();
     }
 
+    /** A clock that is behind, with a slow way back, looks just like a right one with a slow way in. */
+    @Test
+    @ExpectedToFail(value = "no round trip shows which way is the slow one", withExceptions = AssertionError.class)
+    void anOrderThatFollowsAConfirmedCancelAllEntersThoughAnswersAreSlow() {
+        RawTrader distant = logOnAndAnswerAfter(Duration.ofMillis(400));
+        other.send("q", CANCEL_ALL + other.time(0));
+        bench.world.runFor(Duration.ofMillis(50));
+
+        distant.send("D", "11=later|" + BUY_100);
+        bench.pass(2);
+
+        assertThat(distant.heard(11, 39)).contains("11=later 39=0");
+    }
+
+    @Test
+    @ExpectedToFail(value = "no round trip shows which way is the slow one", withExceptions = AssertionError.class)
+    void aMassCancelEndsAnotherSendersLatestOrderThoughAnswersAreSlow() {
+        RawTrader distant = logOnAndAnswerAfter(Duration.ofMillis(400));
+        other.send("D", "11=earlier|" + BUY_100);
+
+        distant.send("q", CANCEL_ALL + distant.time(0));
+        bench.pass(2);
+
+        assertThat(bench.cluster.named("earlier").stop()).isNotNull();
+    }
+
+    private RawTrader logOnAndAnswerAfter(Duration delay) {
+        RawTrader engine = bench.connect("engine");
+        engine.answersTestRequests = false;
+        engine.send("A", "98=0|108=30|141=Y|553=alice|554=alice-key-for-tests");
+        for (int question = 1; question <= 3; question++) {
+            bench.world.runFor(delay);
+            engine.send("0", "112=clock:" + question);
+        }
+        bench.pass(1);
+        return engine;
+    }
+
     private void checkHeldOrderStaysOut(RawTrader slow, Duration untilCancel) {
         slow.queue("D", "11=held|" + BUY_100);
         bench.world.runFor(untilCancel);

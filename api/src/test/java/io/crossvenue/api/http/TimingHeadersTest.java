@@ -4,6 +4,7 @@ import static io.crossvenue.api.http.ScriptedFront.ALICE;
 import static io.crossvenue.api.http.ScriptedFront.OPERATOR;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossvenue.core.ChangeDate;
 import io.crossvenue.router.call.Timing;
 import java.net.http.HttpResponse;
 import java.time.Instant;
@@ -27,6 +28,25 @@ class TimingHeadersTest {
         assertThat(first.date().latestMicros()).isEqualTo(1_577_836_800_000_000L);
         assertThat(first.lapsesMicros()).isEqualTo(1_577_836_830_000_000L);
         assertThat(server.front.timings.take()).isEqualTo(first);
+    }
+
+    @Test
+    void oneClientsNumberedDecisionsHaveAKnownOrder() throws InterruptedException {
+        ChangeDate first = numbered("2020-01-01T00:00:01Z", "9999999999999999.1");
+        ChangeDate second = numbered("2020-01-01T00:00:00Z", "9999999999999999.9999999999999999");
+
+        assertThat(second.sharesSourceWith(first)).isTrue();
+        assertThat(second.sequence()).isGreaterThan(first.sequence());
+        assertThat(second.latestMicros()).isEqualTo(1_577_836_800_000_000L);
+        assertThat(numbered("2020-01-01T00:00:01Z", "8.1").sharesSourceWith(first)).isFalse();
+    }
+
+    private ChangeDate numbered(String decided, String sequence) throws InterruptedException {
+        server.send(server.request("POST", "/v1/orders", ALICE, TestServer.ORDER)
+                        .header(TimingHeaders.DECIDED, decided)
+                        .header(TimingHeaders.SEQUENCE, sequence))
+                .join();
+        return server.front.timings.take().date();
     }
 
     @ParameterizedTest
@@ -66,6 +86,8 @@ class TimingHeadersTest {
         "Crossvenue-Decided,yesterday",
         "Crossvenue-Decided,1700000000",
         "Crossvenue-May-Repeat,yes",
+        "Crossvenue-Sequence,7",
+        "Crossvenue-Sequence,7.1",
         "Crossvenue-Seen,0",
         "Crossvenue-Seen,99999999999"
     })

@@ -72,7 +72,7 @@ public sealed interface Command
                     true,
                     true,
                     date.earliestMicros(),
-                    date.latestMicros() - date.earliestMicros() > EXACT_MICROS ? date : null);
+                    date.isNumbered() || date.latestMicros() - date.earliestMicros() > EXACT_MICROS ? date : null);
         }
 
         @Override

@@ -122,7 +122,7 @@ public record LastWord(Timing timing, long nowMicros) {
 
     private Saved compareStrictly(ChangeDate saved) {
         ChangeDate own = timing.date();
-        boolean oneConnection = own.sharesSourceWith(saved) && !timing.statesDecision();
+        boolean inKnownOrder = own.sharesSourceWith(saved) && (own.isNumbered() || !timing.statesDecision());
         // Two stated decisions are by one client's clock, and so are exact.
         long errorMicros = timing.statesDecision() && saved.source() < 0
                 ? 0
@@ -130,7 +130,7 @@ public record LastWord(Timing timing, long nowMicros) {
         boolean close = saved.latestMicros() + errorMicros >= own.earliestMicros()
                 && saved.latestMicros() <= nowMicros + TOLERANCE_MICROS;
         Saved usual = compare(saved);
-        return usual == Saved.EARLIER && close && !oneConnection ? Saved.PERHAPS_LATER : usual;
+        return usual == Saved.EARLIER && close && !inKnownOrder ? Saved.PERHAPS_LATER : usual;
     }
 
     /**
@@ -213,7 +213,10 @@ public record LastWord(Timing timing, long nowMicros) {
 
     /** The refusal is final only if the change cannot have been the last word, or if a repeat would fare no better. */
     private void refuseIfOvertaken(Saved saved, String what) {
-        if (saved == Saved.SURELY_LATER || (saved != Saved.EARLIER && timing.fixed())) {
+        if (saved == Saved.PERHAPS_LATER && timing.fixed()) {
+            throw new Refusal(
+                    Kind.OVERTAKEN, "the router cannot tell which came first, so another " + what + " may have overtaken it");
+        } else if (saved == Saved.SURELY_LATER || (saved == Saved.LATER && timing.fixed())) {
             throw new Refusal(Kind.OVERTAKEN, "the request was held up, and a later " + what + " has overtaken it");
         } else if (saved != Saved.EARLIER) {
             throw new Refusal(

@@ -61,6 +61,12 @@ public record Timing(
                 firstSentMicros);
     }
 
+    /** For a stated decision that its client has numbered. That client's numbered changes go by number, whatever their dates. */
+    public Timing numbered(long client, long number) {
+        return with(new ChangeDate(
+                date.earliestMicros(), date.latestMicros(), ChangeDate.NUMBERED_SOURCES - client, number * PARTS_MAX));
+    }
+
     /** The caller still wanted the change at this time or later. It is past the date's start if sending the request took long. */
     public long wantedAtMicros() {
         return Math.max(date.earliestMicros(), Math.min(date.latestMicros(), lapsesMicros - AGE_MAX_MICROS));

@@ -146,7 +146,7 @@ final class DeskCalls {
         return 1
                 | (timing.statesDecision()
                         ? Fingerprint.of(
-                                Codec.encode(new Revision(0, timing.date().source(), by.name(), 0, change)))
+                                Codec.encode(new Revision(0, timing.date().source() - timing.date().sequence(), by.name(), 0, change)))
                         : random.nextLong());
     }
 
