@@ -27,6 +27,7 @@ final class SessionLease {
     private long heardNs;
     private long renewedNs;
     private long renewedAsOfMicros;
+    private long relayedAsOfMicros;
     private boolean resting;
     private boolean owed;
     private boolean inquiring;
@@ -91,13 +92,24 @@ final class SessionLease {
     @SuppressWarnings("FutureReturnValueIgnored")
     private void renew() {
         renewedAsOfMicros = heard.wantedAtMicros();
-        front.renewLease(lease, epoch == null ? heard : heard.in(epoch)).whenComplete((saved, failure) -> {
+        Timing timing = epoch == null ? heard : heard.in(epoch);
+        front.renewLease(lease, timing).whenComplete((saved, failure) -> {
             if (failure == null) {
                 renewedNs = tasks.loop().nowNs();
             } else {
                 tasks.run(() -> refused(ClusterRequests.refusalIn(failure)));
+                relay(timing, ClusterRequests.refusalIn(failure)); // Also if the session has ended meanwhile.
             }
         });
+    }
+
+    /** The engine can talk to only one router. Four renewals in a lease are enough, and add little to an overload. */
+    private void relay(Timing timing, Refusal refusal) {
+        boolean due = Math.abs(timing.wantedAtMicros() - relayedAsOfMicros) >= ttlNs() / 4_000;
+        if (due && timing.epoch() != null && ClusterRequests.passing(refusal)) {
+            relayedAsOfMicros = timing.wantedAtMicros();
+            front.renewLeaseElsewhere(lease, timing);
+        }
     }
 
     /** An engine must not trade on in the belief that it has a lease. A repeat keeps the date of the last message. */

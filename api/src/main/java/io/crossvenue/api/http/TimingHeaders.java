@@ -38,7 +38,8 @@ public final class TimingHeaders {
         String sequence = single(headers, SEQUENCE);
         if (sequence != null) {
             Matcher parts = CLIENT_AND_NUMBER.matcher(sequence);
-            Refusal.require(parts.matches(), SEQUENCE + " must be two numbers of up to 16 digits, with a dot between them");
+            Refusal.require(
+                    parts.matches(), SEQUENCE + " must be two numbers of up to 16 digits, with a dot between them");
             Refusal.require(decided != null, SEQUENCE + " needs " + DECIDED);
             timing = timing.numbered(Long.parseLong(parts.group(1)), Long.parseLong(parts.group(2)));
         }

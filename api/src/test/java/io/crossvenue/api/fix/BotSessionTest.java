@@ -192,6 +192,18 @@ class BotSessionTest {
     }
 
     @Test
+    void renewalsThatFailAreHandedToTheOtherRoutersAFewTimesInALease() {
+        RawTrader leased = logOnWithLease();
+        heartbeat(leased, 2);
+        assertThat(cluster.renewalsElsewhere).isZero();
+        loseEveryLeader();
+
+        heartbeat(leased, 6);
+
+        assertThat(cluster.renewalsElsewhere).isBetween(2, 4);
+    }
+
+    @Test
     void anElectionSendsNoEngineAway() {
         RawTrader leased = logOnWithLease();
         loseEveryLeader();

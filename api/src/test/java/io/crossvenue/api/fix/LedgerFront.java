@@ -80,6 +80,7 @@ final class LedgerFront extends UnreliableFront {
     boolean inDoubt;
     boolean cutOff;
     boolean anotherRouterIsBetter;
+    int renewalsElsewhere;
 
     int renewals;
     Timing lastRenewal;
@@ -347,6 +348,11 @@ final class LedgerFront extends UnreliableFront {
             }
             return true;
         });
+    }
+
+    @Override
+    public void renewLeaseElsewhere(Lease lease, Timing timing) {
+        renewalsElsewhere++;
     }
 
     @Override

@@ -206,6 +206,7 @@ class SlowLinkTest {
     private RawTrader logOnAndAnswerAfter(Duration delay) {
         RawTrader engine = bench.connect("engine");
         engine.answersTestRequests = false;
+        bench.world.runFor(delay); // The handshake's answer is slow too.
         engine.send("A", "98=0|108=30|141=Y|553=alice|554=alice-key-for-tests");
         for (int question = 1; question <= 3; question++) {
             bench.world.runFor(delay);

@@ -82,6 +82,11 @@ final class TwoShardFront extends FixOnlyFront {
     }
 
     @Override
+    public void renewLeaseElsewhere(Lease lease, Timing timing) {
+        first.renewLeaseElsewhere(lease, timing);
+    }
+
+    @Override
     public CompletableFuture<?> renewLease(Lease lease, Timing timing) {
         return onBoth(shard -> shard.renewLease(lease, timing));
     }

@@ -379,6 +379,11 @@ final class ScriptedFront implements Front {
     }
 
     @Override
+    public void renewLeaseElsewhere(Lease lease, Timing timing) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
     public CompletableFuture<?> renewLease(Lease lease, Timing timing) {
         return CompletableFuture.completedFuture(null);
     }

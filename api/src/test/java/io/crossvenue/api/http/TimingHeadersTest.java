@@ -38,7 +38,8 @@ class TimingHeadersTest {
         assertThat(second.sharesSourceWith(first)).isTrue();
         assertThat(second.sequence()).isGreaterThan(first.sequence());
         assertThat(second.latestMicros()).isEqualTo(1_577_836_800_000_000L);
-        assertThat(numbered("2020-01-01T00:00:01Z", "8.1").sharesSourceWith(first)).isFalse();
+        assertThat(numbered("2020-01-01T00:00:01Z", "8.1").sharesSourceWith(first))
+                .isFalse();
     }
 
     private ChangeDate numbered(String decided, String sequence) throws InterruptedException {

@@ -138,16 +138,20 @@ class CancelAllTest {
         long early = nowMicros();
         routers.runFor(300);
         long late = nowMicros();
-        routers.ask(front -> front.submit(key("before"), RESTING, front.now().decidedAt(early).numbered(7, 1)));
-        routers.ask(front -> front.submit(key("passed"), RESTING, front.now().decidedAt(early + 1).numbered(7, 3)));
+        routers.ask(front -> front.submit(
+                key("before"), RESTING, front.now().decidedAt(early).numbered(7, 1)));
+        routers.ask(front -> front.submit(
+                key("passed"), RESTING, front.now().decidedAt(early + 1).numbered(7, 3)));
 
         routers.ask(front -> front.cancelAll(ALL, front.now().decidedAt(late).numbered(7, 2)));
-        routers.ask(front -> front.submit(key("behind"), RESTING, front.now().decidedAt(early + 2).numbered(7, 4)));
+        routers.ask(front -> front.submit(
+                key("behind"), RESTING, front.now().decidedAt(early + 2).numbered(7, 4)));
 
         routers.await(() -> routers.order("before").isFinal());
         routers.runFor(1_000);
         assertThat(open()).containsExactlyInAnyOrder("passed", "behind");
-        assertThat(code(front -> front.submit(key("other"), RESTING, front.now().decidedAt(early + 3).numbered(8, 5))))
+        assertThat(code(front -> front.submit(
+                        key("other"), RESTING, front.now().decidedAt(early + 3).numbered(8, 5))))
                 .isEqualTo(RefusalCode.OVERTAKEN);
     }
 

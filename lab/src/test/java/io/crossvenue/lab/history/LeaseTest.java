@@ -72,6 +72,25 @@ class LeaseTest {
     }
 
     @Test
+    void aRouterThatIsCutFromTheLeaderKeepsALeaseThroughTheOthersButOnlyWhileItsBotLives() {
+        quote();
+        Routers.Node cut = routers.follower();
+        routers.world.partition(cut.machine, routers.leader().machine);
+
+        for (int passed = 0; passed < 4 * TTL_MILLIS; passed += TTL_MILLIS / 4) {
+            routers.result(cut.send(front -> {
+                front.renewLeaseElsewhere(LEASE, front.now());
+                return CompletableFuture.completedFuture(true);
+            }));
+            routers.runFor(TTL_MILLIS / 4);
+        }
+        assertThat(routers.liveAtVenue()).isOne();
+
+        routers.runFor(TTL_MILLIS + 500);
+        assertThat(routers.liveAtVenue()).isZero();
+    }
+
+    @Test
     void aRenewalThatWasHeldUpNeitherShortensALeaseNorBeginsOneThatHasLapsed() {
         quote();
         long sent = routers.ask(front -> CompletableFuture.completedFuture(front.clockMicros()));

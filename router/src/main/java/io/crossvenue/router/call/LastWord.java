@@ -215,7 +215,8 @@ public record LastWord(Timing timing, long nowMicros) {
     private void refuseIfOvertaken(Saved saved, String what) {
         if (saved == Saved.PERHAPS_LATER && timing.fixed()) {
             throw new Refusal(
-                    Kind.OVERTAKEN, "the router cannot tell which came first, so another " + what + " may have overtaken it");
+                    Kind.OVERTAKEN,
+                    "the router cannot tell which came first, so another " + what + " may have overtaken it");
         } else if (saved == Saved.SURELY_LATER || (saved == Saved.LATER && timing.fixed())) {
             throw new Refusal(Kind.OVERTAKEN, "the request was held up, and a later " + what + " has overtaken it");
         } else if (saved != Saved.EARLIER) {

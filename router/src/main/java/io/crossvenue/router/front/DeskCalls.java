@@ -145,8 +145,8 @@ final class DeskCalls {
     private long tokenOf(KeyCheck by, DeskChange change, Timing timing) {
         return 1
                 | (timing.statesDecision()
-                        ? Fingerprint.of(
-                                Codec.encode(new Revision(0, timing.date().source() - timing.date().sequence(), by.name(), 0, change)))
+                        ? Fingerprint.of(Codec.encode(new Revision(
+                                0, timing.date().source() - timing.date().sequence(), by.name(), 0, change)))
                         : random.nextLong());
     }
 

@@ -151,6 +151,9 @@ public interface Front {
      */
     CompletableFuture<?> renewLease(Lease lease, Timing timing);
 
+    /** Has the other routers try that renewal too, since they may reach a leader that this one does not. */
+    void renewLeaseElsewhere(Lease lease, Timing timing);
+
     default CompletableFuture<Accepted> amend(Trader viewer, OrderRef order, Amendment amendment) {
         return amend(viewer, order, amendment, now());
     }

@@ -10,13 +10,10 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** Lets a router that has lost a shard ask the others whether they could take over its FIX sessions. Only a yes is sent. */
 final class BetterRouterInquiry {
@@ -37,7 +34,7 @@ final class BetterRouterInquiry {
         this.peers = peers;
         this.self = self;
         this.front = front;
-        peers.serve(SERVICE, loop, () -> new Words(new LinkedHashSet<>(), this::answer));
+        peers.serve(SERVICE, loop, () -> new LinkListener(new LinkedHashSet<>(), this::answer));
     }
 
     /** Any thread may ask. The first answer is no, since the links are dialled only then. */
@@ -53,7 +50,7 @@ final class BetterRouterInquiry {
                     now -> Placement.without(now.inUse(), self),
                     SERVICE,
                     loop,
-                    router -> new Words(others, (link, asked) -> heardYes(asked)));
+                    router -> new LinkListener(others, (link, asked) -> heardYes(asked)));
         }
         if (answer.isDone()) {
             CompletableFuture<Boolean> next = new CompletableFuture<>();
@@ -90,33 +87,6 @@ final class BetterRouterInquiry {
         if (away.isEmpty() || (own.size() < away.cardinality() && own.stream().allMatch(away::get))) {
             // Saving no session needs just what opening one does.
             front.get().saveSessions(List.of()).thenRun(() -> link.send(question));
-        }
-    }
-
-    private static final class Words implements Link.Handler {
-        private final Set<Link> open;
-        private final BiConsumer<Link, byte[]> heard;
-        private @Nullable Link link;
-
-        Words(Set<Link> open, BiConsumer<Link, byte[]> heard) {
-            this.open = open;
-            this.heard = heard;
-        }
-
-        @Override
-        public void opened(Link opened) {
-            link = opened;
-            open.add(opened);
-        }
-
-        @Override
-        public void received(byte[] frame) {
-            heard.accept(Objects.requireNonNull(link), frame);
-        }
-
-        @Override
-        public void closed() {
-            open.remove(link);
         }
     }
 }
