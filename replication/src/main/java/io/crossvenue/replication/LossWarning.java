@@ -7,7 +7,8 @@ package io.crossvenue.replication;
  *
  * @param serial higher than that of any earlier warning of this kind, and at least the generation for the time on
  *     which the replicas' clocks agreed, so it tells when it was raised
- * @param text what happened and what may be missing, for an operator
+ * @param text what happened and what may be missing, for an operator. Two warnings of an unwitnessed start have the same
+ *     text only if the log ended at the same place
  */
 public record LossWarning(Kind kind, long serial, String text) {
     /** How much is known. */

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,9 @@ public final class HistoryIntegrity implements History {
 
     private final Owner ledger;
     private final Map<String, Checkpoint> checkpoints = new TreeMap<>();
+
+    /** See {@link HistoryState#unlistedMicros}. */
+    private final Map<String, Long> unlistedMicros = new TreeMap<>();
 
     /** Children's ids, by their order's id. */
     private final Map<String, List<String>> cancels = new TreeMap<>();
@@ -85,6 +89,7 @@ public final class HistoryIntegrity implements History {
         forgotten = ForgottenOrders.of(state.forgotten());
         lostFills = ForgottenOrders.of(state.lostFills());
         unnamedMicros = state.unnamedMicros();
+        unlistedMicros.putAll(state.unlistedMicros());
         outages = state.outages();
         lastPickMicros = state.lastPickMicros();
         doubtedCancel = state.doubtedCancel();
@@ -111,7 +116,8 @@ public final class HistoryIntegrity implements History {
                 lostFills,
                 doubtedCancel,
                 outages,
-                lastPickMicros);
+                lastPickMicros,
+                unlistedMicros);
     }
 
     @Override
@@ -179,13 +185,24 @@ public final class HistoryIntegrity implements History {
         }
         // A venue that has not listed may be the only witness of a loss.
         long lossMicros = Math.max(lastLossMicros(), restart.atMicros());
-        return restart.unchecked().isEmpty() ? Math.min(lossMicros, unnamedMicros) : lossMicros;
+        return restart.unchecked().isEmpty() ? Math.min(lossMicros, unnamedMicrosAt(venue -> true)) : lossMicros;
+    }
+
+    /** What was lost at these venues before this time may be unnamed, though no list is awaited any more. */
+    private long unnamedMicrosAt(Predicate<String> venues) {
+        long micros = unnamedMicros;
+        for (Map.Entry<String, Long> unlisted : unlistedMicros.entrySet()) {
+            if (venues.test(unlisted.getKey())) {
+                micros = Math.max(micros, unlisted.getValue());
+            }
+        }
+        return micros;
     }
 
     /** As {@link #unnamedThroughMicros}, if the last start lost nothing. */
     private long unnamedBeforeStartMicros() {
         long earlierMicros = restart.earlierDoubtMicros();
-        long despiteListsMicros = Math.min(Math.max(lastLossMicros(), earlierMicros), unnamedMicros);
+        long despiteListsMicros = Math.min(Math.max(lastLossMicros(), earlierMicros), unnamedMicrosAt(venue -> true));
         return restart.unchecked().isEmpty() ? despiteListsMicros : Math.max(despiteListsMicros, earlierMicros);
     }
 
@@ -203,7 +220,7 @@ public final class HistoryIntegrity implements History {
 
     @Override
     public boolean awaits(Order order, String venue) {
-        return order.number() <= restart.ordersThrough() && restart.unchecked().contains(venue);
+        return order.number() <= restart.ordersThrough() && restart.lacksOwnList(venue);
     }
 
     @Override
@@ -228,8 +245,9 @@ public final class HistoryIntegrity implements History {
         if (doubtMicros == 0 || (doubtMicros < restart.atMicros() && doubtMicros < order.createdAtMicros())) {
             return false;
         }
-        return unnamedMicros >= Math.min(doubtMicros, order.createdAtMicros())
-                || restart.unchecked().stream().anyMatch(order.terms().options()::allows);
+        Predicate<String> allowed = order.terms().options()::allows;
+        return unnamedMicrosAt(allowed) >= Math.min(doubtMicros, order.createdAtMicros())
+                || restart.unchecked().stream().anyMatch(allowed);
     }
 
     @Override
@@ -350,10 +368,14 @@ public final class HistoryIntegrity implements History {
             boolean closed,
             boolean copied,
             long earlierDoubtMicros,
+            @Nullable String warning,
             long atMicros) {
-        if (serial <= restart.serial()) {
+        // Each replica may warn of one start. At any later start, a log that has this one ends somewhere else.
+        if (serial <= restart.serial() || (warning != null && warning.equals(restart.warning()))) {
             return false;
         }
+        // An operator's word about the last start would otherwise end with it.
+        unlistedMicros.replaceAll((venue, micros) -> Math.min(micros, earlierDoubtMicros));
         long lastEntryMicros = restart.unchecked().isEmpty() ? endedMicros : restart.lastEntryMicros();
         restart = new Restart(
                 serial,
@@ -365,7 +387,9 @@ public final class HistoryIntegrity implements History {
                 closed,
                 copied || restart.copied(),
                 false,
-                earlierDoubtMicros);
+                earlierDoubtMicros,
+                List.of(),
+                warning);
         return true;
     }
 
@@ -375,6 +399,10 @@ public final class HistoryIntegrity implements History {
             moveOn(restart.listedBy(venue));
         }
         return true;
+    }
+
+    public boolean ownListRead(String venue) {
+        return restart.lacksOwnList(venue) && moveOn(restart.withOwnListOf(venue));
     }
 
     /** The venue stays unchecked, so its list is still read first when it is back. */
@@ -519,6 +547,11 @@ public final class HistoryIntegrity implements History {
         return lostFills.numberOf(mark) != 0;
     }
 
+    public boolean unlisted(String venue, long atMicros) {
+        unlistedMicros.merge(venue, atMicros, Math::max);
+        return true;
+    }
+
     public boolean unnamed(long atMicros) {
         boolean later = atMicros > unnamedMicros;
         unnamedMicros = Math.max(unnamedMicros, atMicros);
@@ -548,7 +581,18 @@ public final class HistoryIntegrity implements History {
     private void listAgain(List<String> venues, long atMicros) {
         venues.forEach(venue -> checkpoints.put(venue, new Checkpoint(venue, 0, lists(venue))));
         moveOn(new Restart(
-                restart.serial(), atMicros, 0, ledger.lastNumber(), venues, List.of(), true, false, false, atMicros));
+                restart.serial(),
+                atMicros,
+                0,
+                ledger.lastNumber(),
+                venues,
+                List.of(),
+                true,
+                false,
+                false,
+                atMicros,
+                List.of(),
+                restart.warning()));
     }
 
     public boolean archiveLost(long through, @Nullable List<String> venues, long atMicros) {

@@ -3,7 +3,9 @@ package io.crossvenue.core.history;
 import io.crossvenue.core.order.GrowingList;
 import io.crossvenue.core.order.Note;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param lostFills as {@code forgotten}, with each {@link LostFills#mark} for a tag
  * @param doubtedCancel the latest one, until a leader has judged it
  * @param lastPickMicros when a pick last dropped this shard's copy of the desk, or 0
+ * @param unlistedMicros as {@code unnamedMicros}, by venue, for the orders that only a venue which never listed could name
  */
 public record HistoryState(
         long beganMicros,
@@ -48,7 +51,8 @@ public record HistoryState(
         List<Long> lostFills,
         @Nullable DoubtedCancel doubtedCancel,
         OutageState outages,
-        long lastPickMicros) {
+        long lastPickMicros,
+        Map<String, Long> unlistedMicros) {
     public static final HistoryState NONE = new HistoryState(
             0,
             0,
@@ -68,7 +72,8 @@ public record HistoryState(
             List.of(),
             null,
             OutageState.NONE,
-            0);
+            0,
+            Map.of());
 
     public HistoryState {
         lostFills = Objects.requireNonNullElse(lostFills, List.of());
@@ -76,6 +81,7 @@ public record HistoryState(
         possiblePulls = null;
         routers = null;
         outages = Objects.requireNonNullElse(outages, OutageState.NONE);
+        unlistedMicros = new TreeMap<>(Objects.requireNonNullElse(unlistedMicros, Map.of()));
     }
 
     /** The log accounts for every child that reached the venue by this time on its clock, after so many lists. */
@@ -92,6 +98,8 @@ public record HistoryState(
      * @param copied set only by release 0.3.0, and kept so that its logs replay to the same state
      * @param nothingRestored an operator has said that every router started on its own current data
      * @param earlierDoubtMicros orders through this time may have been lost unnamed before this start, whatever is said of it
+     * @param ownListRead the venues that have listed this shard's children, but stayed unchecked for a shard that may be forgotten
+     * @param warning the text of replication's warning, which says where the log ended; null in older logs
      */
     public record Restart(
             long serial,
@@ -103,11 +111,20 @@ public record HistoryState(
             boolean closed,
             boolean copied,
             boolean nothingRestored,
-            long earlierDoubtMicros) {
-        static final Restart NONE = new Restart(0, 0, 0, 0, List.of(), List.of(), false, false, false, 0);
+            long earlierDoubtMicros,
+            List<String> ownListRead,
+            @Nullable String warning) {
+        static final Restart NONE =
+                new Restart(0, 0, 0, 0, List.of(), List.of(), false, false, false, 0, List.of(), null);
 
         public Restart {
             waived = Objects.requireNonNullElse(waived, List.of());
+            ownListRead = Objects.requireNonNullElse(ownListRead, List.of());
+        }
+
+        /** Whether this shard's children may have a past at the venue that the log lacks. */
+        public boolean lacksOwnList(String venue) {
+            return unchecked.contains(venue) && !ownListRead.contains(venue);
         }
 
         /** The venues whose lists are still waited for. */
@@ -118,24 +135,28 @@ public record HistoryState(
         Restart listedBy(String venue) {
             List<String> others =
                     unchecked.stream().filter(other -> !other.equals(venue)).toList();
-            return with(others, waived, nothingRestored);
+            return with(others, waived, ownListRead, nothingRestored);
+        }
+
+        Restart withOwnListOf(String venue) {
+            return with(unchecked, waived, GrowingList.plus(ownListRead, venue), nothingRestored);
         }
 
         Restart awaiting(List<String> venues) {
             List<String> all =
                     Stream.concat(unchecked.stream(), venues.stream()).toList();
-            return with(all, waived, nothingRestored);
+            return with(all, waived, ownListRead, nothingRestored);
         }
 
         Restart waiving(String venue) {
-            return with(unchecked, GrowingList.plus(waived, venue), nothingRestored);
+            return with(unchecked, GrowingList.plus(waived, venue), ownListRead, nothingRestored);
         }
 
         Restart withNothingRestored() {
-            return with(unchecked, waived, true);
+            return with(unchecked, waived, ownListRead, true);
         }
 
-        private Restart with(List<String> nowUnchecked, List<String> nowWaived, boolean intact) {
+        private Restart with(List<String> nowUnchecked, List<String> nowWaived, List<String> nowRead, boolean intact) {
             return new Restart(
                     serial,
                     atMicros,
@@ -146,7 +167,9 @@ public record HistoryState(
                     closed,
                     copied,
                     intact,
-                    earlierDoubtMicros);
+                    earlierDoubtMicros,
+                    nowRead,
+                    warning);
         }
 
         Restart withEarlierDoubt(long micros) {
@@ -160,7 +183,9 @@ public record HistoryState(
                     closed,
                     copied,
                     nothingRestored,
-                    micros);
+                    micros,
+                    ownListRead,
+                    warning);
         }
 
         Restart reopened() {
@@ -174,7 +199,9 @@ public record HistoryState(
                     false,
                     false,
                     nothingRestored,
-                    earlierDoubtMicros);
+                    earlierDoubtMicros,
+                    ownListRead,
+                    warning);
         }
     }
 }

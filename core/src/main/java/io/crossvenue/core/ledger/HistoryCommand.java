@@ -31,6 +31,7 @@ public sealed interface HistoryCommand extends Command {
      * @param closed nor until {@link Reopened}; false in older logs
      * @param copied the leader's data folder is a copy
      * @param earlierDoubtMicros orders through this time may already have been lost unnamed; 0 in older logs
+     * @param warning replication's text, which is the same in every warning of one start; null in older logs
      */
     record Restarted(
             long serial,
@@ -38,12 +39,13 @@ public sealed interface HistoryCommand extends Command {
             List<String> venues,
             boolean closed,
             boolean copied,
-            long earlierDoubtMicros)
+            long earlierDoubtMicros,
+            @Nullable String warning)
             implements HistoryCommand {
         @Override
         public boolean applyTo(Ledger ledger, long atMicros) {
             return ledger.integrity()
-                    .restarted(serial, lastEntryMicros, venues, closed, copied, earlierDoubtMicros, atMicros);
+                    .restarted(serial, lastEntryMicros, venues, closed, copied, earlierDoubtMicros, warning, atMicros);
         }
     }
 
@@ -76,6 +78,14 @@ public sealed interface HistoryCommand extends Command {
         @Override
         public boolean applyTo(Ledger ledger, long atMicros) {
             return ledger.integrity().listed(venue, throughMicros);
+        }
+    }
+
+    /** As {@link Listed} for this shard's own children. The venue stays unchecked, since it may hold a forgotten shard's. */
+    record OwnListRead(String venue) implements HistoryCommand {
+        @Override
+        public boolean applyTo(Ledger ledger, long atMicros) {
+            return ledger.integrity().ownListRead(venue);
         }
     }
 
@@ -175,11 +185,13 @@ public sealed interface HistoryCommand extends Command {
         }
     }
 
-    /** A venue cannot list its children, so a lost order may go unnamed. */
-    record Unlisted() implements HistoryCommand {
+    /** A venue cannot list its children, so a lost order may go unnamed. Older logs do not say which venue. */
+    record Unlisted(@Nullable String venue) implements HistoryCommand {
         @Override
         public boolean applyTo(Ledger ledger, long atMicros) {
-            return ledger.integrity().unnamed(atMicros);
+            return venue == null
+                    ? ledger.integrity().unnamed(atMicros)
+                    : ledger.integrity().unlisted(venue, atMicros);
         }
     }
 

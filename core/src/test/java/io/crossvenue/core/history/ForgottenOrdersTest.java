@@ -114,11 +114,11 @@ class ForgottenOrdersTest {
     @ValueSource(booleans = {false, true})
     void anEarlierReleasesStartStaysInDoubtUntilAnOperatorSpeaksForEveryStart(boolean listsOnlySome) {
         ledger.apply(new ShardCommand.AdoptRules(LedgerRules.FROM_0_5), 500);
-        ledger.apply(new HistoryCommand.Restarted(1, 0, List.of("A"), true, false, 0), LOSS_MICROS);
+        ledger.apply(new HistoryCommand.Restarted(1, 0, List.of("A"), true, false, 0, null), LOSS_MICROS);
         ledger.apply(new HistoryCommand.Waive("A", "ops", false), 1_100);
         ledger.apply(new HistoryCommand.Reopened(), 1_200);
         if (listsOnlySome) {
-            ledger.apply(new HistoryCommand.Unlisted(), 1_300);
+            ledger.apply(new HistoryCommand.Unlisted(null), 1_300);
             ledger.apply(new HistoryCommand.Listed("A", 1_300), 1_300);
         }
         ledger.apply(new ShardCommand.AdoptRules(LedgerRules.CURRENT), 2_000);
@@ -129,6 +129,25 @@ class ForgottenOrdersTest {
 
         ledger.apply(new HistoryCommand.NoEarlierRestore("ops"), 3_000);
         assertThat(ledger.history().mayLackOrdersSince(0)).isFalse();
+    }
+
+    @Test
+    void aSecondReplicasWarningOfTheSameStartIsNoNewStart() {
+        ledger.apply(new ShardCommand.AdoptRules(LedgerRules.CURRENT), 500);
+        start(1, "everything after 4:70 is missing");
+        start(2, "everything after 4:70 is missing");
+        ledger.apply(new HistoryCommand.Waive("A", "ops", true), 2_500);
+        assertThat(ledger.history().unnamedThroughMicros()).isZero();
+
+        start(3, "everything after 9:75 is missing");
+        assertThat(ledger.history().restart().awaited()).containsExactly("A");
+    }
+
+    private void start(long serial, String warning) {
+        long doubtMicros = ledger.history().unnamedThroughMicros();
+        ledger.apply(
+                new HistoryCommand.Restarted(serial, 0, List.of("A"), true, false, doubtMicros, warning),
+                serial * 1_000);
     }
 
     private void lose(long first, long last) {

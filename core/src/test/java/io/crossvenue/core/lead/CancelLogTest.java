@@ -289,7 +289,7 @@ class CancelLogTest {
     }
 
     private void restart() {
-        shard.leader.propose(new HistoryCommand.Restarted(1, 0, List.of("A", "B"), false, false, 0));
+        shard.leader.propose(new HistoryCommand.Restarted(1, 0, List.of("A", "B"), false, false, 0, null));
         shard.commit();
     }
 

@@ -133,7 +133,7 @@ class CancelsByHandTest {
     void nothingCountsAsMadeByHandUntilTheVenueHasListedAfterAStartWithNoWitness() {
         shard.allRoutersInTouchForNs = HOUR_NS;
         shard.restOnA();
-        shard.leader.propose(new HistoryCommand.Restarted(1, 0, List.of("A", "B"), false, false, 0));
+        shard.leader.propose(new HistoryCommand.Restarted(1, 0, List.of("A", "B"), false, false, 0, null));
 
         reportCancel(0, 0);
 
@@ -146,7 +146,7 @@ class CancelsByHandTest {
         long bystander = shard.restOnA();
         long order = shard.restOnA();
         if (olderThanAStart) {
-            shard.leader.propose(new HistoryCommand.Restarted(1, 0, List.of("A"), false, false, 0));
+            shard.leader.propose(new HistoryCommand.Restarted(1, 0, List.of("A"), false, false, 0, null));
             shard.leader.propose(new HistoryCommand.Listed("A", shard.a.now()));
         }
 
@@ -172,7 +172,7 @@ class CancelsByHandTest {
     @ValueSource(booleans = {false, true})
     void aSmallerChildStopsTheDeskUntilTheVenueHasListedAfterAStartWithNoWitness(boolean onlyListed) {
         long order = shard.restOnA();
-        shard.leader.propose(new HistoryCommand.Restarted(1, 0, List.of("A"), false, false, 0));
+        shard.leader.propose(new HistoryCommand.Restarted(1, 0, List.of("A"), false, false, 0, null));
 
         reduceTo40(order, onlyListed);
 

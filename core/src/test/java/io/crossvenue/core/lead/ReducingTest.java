@@ -145,7 +145,7 @@ class ReducingTest {
 
     @Test
     void aReductionThatARestoredLogLacksStopsTrading() {
-        shard.leader.propose(new HistoryCommand.Restarted(1, 0, List.of(), false, false, 0));
+        shard.leader.propose(new HistoryCommand.Restarted(1, 0, List.of(), false, false, 0, null));
 
         shard.a.reports(ChildState.FILLED, 40, ScriptedVenue.fill("x", 40));
 

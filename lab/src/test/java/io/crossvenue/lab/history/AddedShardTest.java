@@ -17,6 +17,7 @@ import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.desk.OwnRows;
+import io.crossvenue.core.history.IntactStarts;
 import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderIds;
@@ -497,6 +498,26 @@ class AddedShardTest {
         assertThat(routers.refusal(routers.send(front -> front.submit(NEW, Routers.buy(7)))))
                 .isEqualTo(Refusal.Kind.FORGOTTEN);
         assertThat(routers.childrenAtVenue()).isOne();
+    }
+
+    @Test
+    void aWaivedVenueThatRefusesTheSearchStillGetsAnEarlierOrdersCancel() {
+        FaultyAdapter adapter = startWithFaultyAdapter();
+        routers.rest("earlier");
+        adapter.grantedShards = 1;
+        routers.nodes.forEach(node -> node.machine.powerOff());
+        routers.nodes.forEach(node -> node.file.maxShards = 2);
+        routers.nodes.forEach(Routers.Node::start);
+        routers.runFor(10_000);
+        assertThat(routers.ask(front -> front.health(0)).uncheckedVenues()).containsExactly("alder");
+        routers.ask(front -> front.waive("ops", "alder", IntactStarts.LAST, Timing.NONE));
+        awaitOpen();
+        assertThat(routers.liveAtVenue()).isOne();
+
+        routers.ask(front -> front.change("ops", new DeskChange.SetKill(new Kill(Kill.Scope.VENUE, "alder"), true)));
+        routers.runFor(2_000);
+
+        assertThat(routers.liveAtVenue()).isZero();
     }
 
     @Test

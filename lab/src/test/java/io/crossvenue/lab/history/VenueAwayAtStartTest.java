@@ -85,6 +85,48 @@ class VenueAwayAtStartTest {
         routers.await(() -> order(anywhere).status() == Status.FILLED);
     }
 
+    @Test
+    void retiringAWaivedVenueHoldsOnlyTheOrdersThatAllowedIt() {
+        OrderKey birchOnly = rest(Routers.key("birch only"), Routers.RESTING.with(AT_BIRCH));
+        OrderKey anywhere = restAnywhereThenWaiveAndRetireAlder();
+
+        takeTheOffer(anywhere);
+        takeTheOffer(birchOnly);
+        routers.runFor(5_000);
+
+        assertThat(order(birchOnly).status()).isEqualTo(Status.FILLED);
+        assertThat(order(anywhere).filled()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void whatWasSaidAfterTheRetirementOutlastsTheNextPowerCut(boolean nothingRestored) {
+        OrderKey anywhere = restAnywhereThenWaiveAndRetireAlder();
+        waive(nothingRestored);
+        start((disk, image) -> {});
+        routers.runFor(3_000);
+
+        takeTheOffer(anywhere);
+        routers.runFor(5_000);
+
+        assertThat(order(anywhere).status() == Status.FILLED).isEqualTo(nothingRestored);
+    }
+
+    private OrderKey restAnywhereThenWaiveAndRetireAlder() {
+        routers.play(new VenueEvent.Cut(600.0));
+        routers.runFor(5_000);
+        OrderKey anywhere = rest(Routers.key("anywhere"), Routers.RESTING);
+        start((disk, image) -> {});
+        waive(false);
+        routers.ask(front -> front.change("ops", new DeskChange.SetKill(new Kill(Kill.Scope.VENUE, "alder"), true)));
+        routers.ask(front -> front.change(
+                "ops",
+                new DeskChange.PutVenues(
+                        List.of(routers.shards().desk().venue("alder").retiring()))));
+        routers.runFor(1_000);
+        return anywhere;
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void noKillSwitchEndsTheWait(boolean inTheBackup) {
