@@ -51,15 +51,17 @@ final class SizeCaps {
     /** The same for all venues together, which only the net position bounds. */
     long mostInAll(Miss miss) {
         Line submit = miss.submit();
-        boolean bound = submit.reduceOnly
-                ? submit.closesNet()
-                        || closesBeside(miss)
-                                .anyMatch(close ->
-                                        Objects.requireNonNull(close.submit).closesNet())
-                : closesBeside(miss)
-                        .anyMatch(close -> Objects.requireNonNull(close.submit).closesNet()
-                                && isStuck(close, miss, run.venueNames()));
+        boolean bound = submit.closesNet()
+                || closesBeside(miss)
+                        .filter(close -> Objects.requireNonNull(close.submit).closesNet())
+                        .anyMatch(close ->
+                                isStuck(close, miss, run.venueNames()) || (submit.reduceOnly && hasSent(close)));
         return bound ? closable(miss, run.venueNames()) : Long.MAX_VALUE;
+    }
+
+    /** A close with no child, such as a stop that has not triggered, is in no other's way. */
+    private static boolean hasSent(Parent close) {
+        return !close.children.isEmpty() || !close.requests.isEmpty();
     }
 
     private long affordable(Miss miss) {

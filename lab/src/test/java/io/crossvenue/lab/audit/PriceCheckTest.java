@@ -44,6 +44,9 @@ class PriceCheckTest {
                 named("birch had just rejected a sale", afterAReject("C0", "sell")),
                 named("birch had just rejected a purchase of another contract", afterAReject("C1", "buy")),
                 named("a close passed over a venue where it was short", closesAShortOn("birch")),
+                named("a close left some of the net position", longOnAlder(99, closesAShortOn("birch"))),
+                named("a close of birch's part stopped at the net position", closesBirchsPart()),
+                named("it did so beside a close that had sent nothing", withACloseOnAlder(false, closesBirchsPart())),
                 named("birch had answered a query about its trader's close", besideAClose(4_900, "query")),
                 named(
                         "birch had long made up for a lost answer about the close",
@@ -195,6 +198,10 @@ class PriceCheckTest {
                 named("birch had too little cash", withFreeCash("0.40")),
                 named("birch had just rejected a purchase of that contract", afterAReject("C0", "buy")),
                 named("a close held nothing on birch", closesAShortOn("alder")),
+                named("a close's net position was flat", longOnAlder(100, closesAShortOn("birch"))),
+                named(
+                        "another close had a child out for the net position",
+                        withACloseOnAlder(true, closesBirchsPart())),
                 named("birch had left its trader's close unanswered", besideAClose(4_000, "withheld")),
                 named("with its fee the offer was no better", offer(pays("0.51"), "0.50", 4_000, 6_000)),
                 named("with its fee the offer was past the limit", offer(unfilled(IOC), "0.521", 4_000, 6_000)),
@@ -839,6 +846,32 @@ class PriceCheckTest {
 
     private static RunRecords closesAShortOn(String venue) {
         return shortOn(venue, unfilled(IOC + ",'reduceOnly':true"));
+    }
+
+    /** The trader is short of 100 on birch, and of 10 in all. The order names only birch, and ends with nothing. */
+    private static RunRecords closesBirchsPart() {
+        return longOnAlder(90, shortOn("birch", unfilled(IOC + ",'reduceOnly':true,'venues':'birch'")));
+    }
+
+    private static RunRecords withACloseOnAlder(boolean sent, RunRecords records) {
+        String keys = "'contract':'C0','side':'buy','size':10,'timeInForce':'gtc'";
+        records.client(1_000, "submit", "'key':'L/X','limit':'0.10','reduceOnly':true,'venues':'alder'," + keys)
+                .ack(1_001, "L/X", "X");
+        if (sent) {
+            records.venue(1_002, "alder", "order", "X-1", keys + ",'price':'0.10'")
+                    .done(7_000, "alder", "X-1", "cancelled");
+        }
+        return records.report(7_001, "X", "cancelled", 0);
+    }
+
+    private static RunRecords longOnAlder(long size, RunRecords records) {
+        String keys = "'contract':'C0','side':'buy','size':" + size + "," + IOC;
+        return records.client(200, "submit", "'key':'L/B','limit':'0.60'," + keys)
+                .ack(201, "L/B", "B")
+                .venue(202, "alder", "order", "B-1", keys)
+                .fill(203, "alder", "B-1", size, "0.50", "0")
+                .done(203, "alder", "B-1", "filled")
+                .report(205, "B", "filled", size);
     }
 
     private static RunRecords shortOn(String venue, RunRecords records) {
