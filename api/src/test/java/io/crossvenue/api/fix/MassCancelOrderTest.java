@@ -4,6 +4,7 @@ import static io.crossvenue.api.fix.Bench.BUY_100;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.core.Refusal;
+import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.cancel.OrderSelection;
 import io.crossvenue.core.ledger.CancelCommand;
 import io.crossvenue.core.order.OrderOptions;
@@ -79,10 +80,17 @@ class MassCancelOrderTest {
         var unused = cancelAllDated(decidedMicros - 151_000, spanMillis);
         assertThat(open()).containsExactly("order");
 
-        assertThat(cancelAllDated(decidedMicros - 140_000, spanMillis)).isCompletedExceptionally();
-        assertThat(open()).containsExactly("order");
+        for (long earlierMicros : List.of(140_000L, 101_000L)) {
+            assertThat(cancelAllDated(decidedMicros - earlierMicros, spanMillis))
+                    .failsWithin(Duration.ZERO)
+                    .withThrowableThat()
+                    .havingCause()
+                    .isInstanceOfSatisfying(
+                            Refusal.class, refusal -> assertThat(refusal.code()).isEqualTo(RefusalCode.HELD_UP));
+            assertThat(open()).containsExactly("order");
+        }
 
-        assertThat(cancelAllDated(decidedMicros - 90_000, spanMillis)).isCompleted();
+        assertThat(cancelAllDated(decidedMicros - 99_000, spanMillis)).isCompleted();
         assertThat(open()).isEmpty();
     }
 

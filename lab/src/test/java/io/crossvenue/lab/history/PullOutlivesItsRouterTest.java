@@ -36,8 +36,14 @@ class PullOutlivesItsRouterTest {
         RESTING,
         /** An amendment has logged its child's cancel, which its venue has not read. */
         RECALLED,
+        /** It was amended while its venue had no session, so no cancel is logged. */
+        AMENDED,
         UNACKNOWLEDGED,
-        NO_CHILD
+        NO_CHILD;
+
+        boolean amended() {
+            return this == RECALLED || this == AMENDED;
+        }
     }
 
     private enum Loss {
@@ -75,7 +81,7 @@ class PullOutlivesItsRouterTest {
         place(state);
         outage(loss, false);
 
-        assertThat(routers.order("o").terms().limit()).isEqualTo(state == State.RECALLED ? 3_000 : 4_000);
+        assertThat(routers.order("o").terms().limit()).isEqualTo(state.amended() ? 3_000 : 4_000);
         assertThat(routers.liveAtVenue()).isEqualTo(1);
     }
 
@@ -311,7 +317,7 @@ class PullOutlivesItsRouterTest {
     }
 
     private void place(State state) {
-        if (state == State.RESTING || state == State.RECALLED) {
+        if (state == State.RESTING || state.amended()) {
             routers.rest("o");
         }
         if (state == State.UNACKNOWLEDGED) {
@@ -320,13 +326,15 @@ class PullOutlivesItsRouterTest {
         } else {
             routers.play(state == State.RECALLED ? new VenueEvent.Stall(2.0) : new VenueEvent.Cut(2.0));
         }
-        if (state == State.RECALLED) {
+        if (state.amended()) {
             routers.ask(front ->
                     front.amend(Routers.ANN, new OrderRef.ByKey(Routers.key("o")), new Amendment("r1", 0, 3_000)));
-            routers.runFor(20);
-            routers.play(new VenueEvent.Cut(2.0));
         } else {
             routers.ask(front -> front.submit(Routers.key("o"), Routers.RESTING));
+        }
+        if (state == State.RECALLED) {
+            routers.runFor(20);
+            routers.play(new VenueEvent.Cut(2.0));
         }
         routers.runFor(200);
     }
