@@ -121,7 +121,8 @@ final class ContractWatch {
         String named = contracts.stream().limit(NAMED_MAX).collect(Collectors.joining(", "));
         return "a listing was added to " + named
                 + (contracts.size() > NAMED_MAX ? " and " + (contracts.size() - NAMED_MAX) + " more contracts" : "")
-                + " near 0.50, where opposite outcomes look alike. Orders avoid it until the market has moved."
+                + " near 0.50, where opposite outcomes look alike. Orders avoid it until it has moved away"
+                + " together with an older listing, which cannot happen if you remove those."
                 + " To use it now, check its outcome and run 'admin confirm CONTRACT VENUE'";
     }
 

@@ -307,7 +307,7 @@ class CrossedListingsTest {
                 .singleElement()
                 .extracting(Note::text)
                 .asString()
-                .contains("added to C near 0.50", "admin confirm");
+                .contains("added to C near 0.50", "if you remove those", "admin confirm");
 
         save(shard.ledger.desk().contract("C").confirming(ON_B));
         assertThat(quotedVenues()).containsExactly("B");
@@ -324,6 +324,26 @@ class CrossedListingsTest {
         shard.waitMillis(2_500);
 
         assertThat(quotedVenues()).containsExactly(cheapestInUse);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 5400, true", "false, 5400, true", "true, 7900, false", "false, 7900, false"})
+    void duringAHaltOrWithNoFeedTheLastPriceDecides(boolean halted, int bid, boolean barred) {
+        save(new Contract("C", "", List.of(ON_A)));
+        shard.market.feed("B").broke();
+        quote(shard.a, bid, bid + 200);
+        shard.waitMillis(2_500);
+        if (halted) {
+            shard.market.feed("A").halt(true);
+        } else {
+            shard.market.feed("A").broke();
+        }
+        shard.waitMillis(500);
+
+        save(new Contract("C", "", List.of(ON_A, ON_B)));
+        requote(shard.b, bid, bid + 200);
+
+        assertThat(unused()).isEqualTo(barred ? List.of("B") : List.of());
     }
 
     @Test
