@@ -92,11 +92,15 @@ final class ListedChildren {
     private void compare(ListedChild listed, ChildWatch watch, StatusPage page) {
         if (!listed.open() || listed.filled() > watch.filled) {
             listener.count(RoutingEvent.CHANGE_FOUND_BY_LIST);
+            watch.listedAsChanged = true;
             poller.askInTurn(watch);
         } else if (listed.filled() == watch.filled && poller.isFirstWordSinceLogon(watch, page.asOfMicros())) {
             poller.confirm(watch);
         } else if (poller.guarantees().reportsBusts()) {
             watch.listedNs = time.nowNs(); // Without a list of corrections, only a query shows a bust.
+        }
+        if (watch.confirmedAsOf(watch.confirmAsOfMicros)) {
+            poller.scheduler.queries.confirmedByList(watch);
         }
     }
 }

@@ -146,6 +146,16 @@ final class QueryQueues {
         pump.run();
     }
 
+    /** For a quiet child. It keeps any place among the sweeps, since a list does not spare those. */
+    void askToConfirm(ChildWatch watch) {
+        urgent.add(watch);
+        pump.run();
+    }
+
+    void confirmedByList(ChildWatch watch) {
+        urgent.remove(watch);
+    }
+
     /** A child that waits among the stuck ones no longer does. */
     void hurry(ChildWatch watch) {
         if (stuck.remove(watch)) {

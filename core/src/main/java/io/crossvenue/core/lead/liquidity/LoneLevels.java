@@ -37,7 +37,7 @@ final class LoneLevels {
 
     boolean confirmed(Book book, Side maker, int price) {
         return levels(book, maker, price).allMatch(level -> {
-            long sinceMicros = Math.max(level.leftAloneMicros(), feeds.inheritedAtMicros(book));
+            long sinceMicros = doubtedSinceMicros(book, level);
             return sinceMicros == 0
                     || oldest(level).allMatch(child -> liquidity.gateway(book).confirmed(child, sinceMicros));
         });
@@ -45,7 +45,19 @@ final class LoneLevels {
 
     void ask(Book book, Side maker, int price) {
         Gateway gateway = liquidity.gateway(book);
-        levels(book, maker, price).flatMap(LoneLevels::oldest).toList().forEach(gateway::askAbout);
+        if (confirmed(book, maker, price)) {
+            // The doubt is of another kind, which only a fresh answer can end.
+            levels(book, maker, price).flatMap(LoneLevels::oldest).toList().forEach(gateway::askAbout);
+            return;
+        }
+        for (OwnLevel level : levels(book, maker, price).toList()) {
+            long sinceMicros = doubtedSinceMicros(book, level);
+            oldest(level).toList().forEach(child -> gateway.askToConfirm(child, sinceMicros));
+        }
+    }
+
+    private long doubtedSinceMicros(Book book, OwnLevel level) {
+        return Math.max(level.leftAloneMicros(), feeds.inheritedAtMicros(book));
     }
 
     private Stream<OwnLevel> levels(Book book, Side maker, int price) {
