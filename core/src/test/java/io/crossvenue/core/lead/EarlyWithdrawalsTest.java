@@ -1,6 +1,7 @@
 package io.crossvenue.core.lead;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.Fees;
 import io.crossvenue.core.desk.DeskChange;
@@ -30,6 +31,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** What a leader or a venue could not cancel promptly at the expiry is withdrawn before it. */
 @Tag("slow")
@@ -500,6 +503,34 @@ class EarlyWithdrawalsTest {
             shard.waitMillis(100);
             assertThat(withdrawn()).isEmpty();
         }
+    }
+
+    /** The desk expects 400 messages a second, and the venue takes 100. */
+    @Test
+    @ExpectedToFail(
+            value = "withdrawals are planned for the configured limit",
+            withExceptions = MultipleFailuresError.class)
+    void everyChildHasEndedByTheExpiryOnAVenueThatHasLoweredItsLimit() {
+        rest(600, 3_000, expiry);
+        shard.change(new DeskChange.PutVenues(List.of(new VenueTerms("A", Finality.ORDERED, 100, 400, 0, Fees.FREE))));
+
+        int tokens = 0;
+        for (int read = 0; shard.time.wallMicros() < expiry; shard.waitMillis(10)) {
+            tokens = Math.min(100, tokens + 1);
+            for (int sent = shard.a.cancels.size(); read < sent; read++) {
+                String child = shard.a.cancels.get(read).childId();
+                if (tokens > 0) {
+                    tokens--;
+                    shard.a.tells(child, ChildState.CANCELLED);
+                } else {
+                    shard.a.says(new VenueReport.Unclear(
+                            child, shard.a.now(), VenueReport.About.CANCEL, VenueReport.Trouble.RATE_LIMIT));
+                }
+            }
+        }
+
+        assertThat(shard.a.cancels).hasSizeGreaterThan(100);
+        assertSoftly(promise -> promise.assertThat(liveOnA().count()).isZero());
     }
 
     /** A's limit lets about 100 cancels a second be planned for. */

@@ -84,6 +84,21 @@ class TightLimitsTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "no child passes a cancel that waits for a message",
+            withExceptions = MultipleFailuresError.class)
+    void anImmediateOrderTradesDuringAMassCancel() {
+        venue.asks(6_000, 10);
+        book.forEach(shard::cancel);
+        confirmCancelsFor(500, cancel -> true);
+
+        shard.submit(terms(Side.BUY, 10, 6_000, TimeInForce.IOC));
+        confirmCancelsFor(2_000, cancel -> true);
+
+        assertSoftly(promise -> promise.assertThat(venue.orders.size()).isGreaterThan(BOOK));
+    }
+
+    @Test
     void cancelsThatCostAFifthOfAnOrderLeaveFiveTimesAsFast() {
         venue.costs = new MessageCosts(0.2, 0, 1);
         venue.drop();

@@ -1,9 +1,12 @@
 package io.crossvenue.core.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 class VersionGapTest {
     @Test
@@ -19,6 +22,24 @@ class VersionGapTest {
         assertThat(ledger.skipped(250)).isTrue();
         assertThat(ledger.skipped(400)).isFalse();
         assertThat(ledger.skipped(0)).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "only the gaps of the last 1,000 terms are kept, and every older cursor is doubted",
+            withExceptions = MultipleFailuresError.class)
+    void aCursorOutlivesChangesOfLeader() {
+        Ledger ledger = LedgerTest.withOneOrder();
+        ledger.apply(new ShardCommand.AdoptRules(LedgerRules.CURRENT), 0);
+        ledger.apply(new ShardCommand.SkipTo(100), 0);
+        long cursor = ledger.version();
+        assertThat(ledger.skipped(cursor)).isFalse();
+
+        for (int term = 2; term <= 1_100; term++) {
+            ledger.apply(new ShardCommand.SkipTo(100L * term), 0);
+        }
+
+        assertSoftly(promise -> promise.assertThat(ledger.skipped(cursor)).isFalse());
     }
 
     @Test

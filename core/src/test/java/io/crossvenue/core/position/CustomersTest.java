@@ -2,6 +2,7 @@ package io.crossvenue.core.position;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
@@ -32,6 +33,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 class CustomersTest {
     private static final int CROWD = 3 * Sweeps.SLICE;
@@ -41,6 +44,21 @@ class CustomersTest {
     @Test
     void aBrokersOrderMustNameItsCustomer() {
         assertThatThrownBy(() -> books.submit("B", "C", 1, false)).hasMessageContaining("must name its customer");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a page of one contract's positions visits each of the broker's customers",
+            withExceptions = MultipleFailuresError.class)
+    void aContractsHoldersAreListedWithoutVisitingTheOtherCustomers() {
+        IntStream.range(0, 1_000).forEach(n -> books.trade("B/" + n, "C", "alder", 1, 5_000));
+        books.trade("B/only", "D", "alder", 1, 5_000);
+        CustomerPage page = new CustomerPage(books.ledger.positions().view("B"), "B", "D", "", 100);
+
+        long steps = Stream.generate(page::step).takeWhile(goesOn -> goesOn).count();
+
+        assertThat(page.rows(books.ledger.desk(), Map.of())).hasSize(1);
+        assertSoftly(promise -> promise.assertThat(steps).isLessThan(100));
     }
 
     @Test

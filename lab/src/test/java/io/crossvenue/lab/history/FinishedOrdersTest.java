@@ -5,6 +5,7 @@ import static io.crossvenue.lab.history.Routers.buy;
 import static io.crossvenue.lab.history.Routers.key;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.RefusalCode;
@@ -15,6 +16,7 @@ import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderFilter;
 import io.crossvenue.core.order.OrderIds;
+import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.core.order.Status;
@@ -39,6 +41,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** An order that has left memory is still the same order, whoever is asked and whatever happened to the disks. */
 @Tag("slow")
@@ -291,6 +295,58 @@ class FinishedOrdersTest {
 
         assertThatThrownBy(() -> routers.ask(front -> front.submit(key("due"), due)))
                 .hasMessageContainingAll("may no longer be kept", "Stop repeating");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a replica that replays the log stores each finished order with a new age",
+            withExceptions = MultipleFailuresError.class)
+    void aReplacedDiskBringsBackNoRemovedOrder() {
+        routers = Routers.keepingOrdersFor(1, 90_000);
+        routers.nodes.forEach(node -> node.file.takesNoSnapshots = true);
+        routers.nodes.forEach(node -> node.machine.powerOff());
+        routers.nodes.forEach(Routers.Node::startAsCreated);
+        routers.awaitReady();
+        trade(1);
+        routers.runFor(240_000);
+        Routers.Node replaced = routers.follower();
+        assertThat(readAt(replaced, "o1")).isCompletedExceptionally();
+
+        replaced.machine.powerOff();
+        replaced.machine.disk().erase();
+        replaced.start();
+        routers.awaitReady();
+
+        assertSoftly(promise -> promise.assertThat(readAt(replaced, "o1")).isCompletedExceptionally());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a router keeps reading from a replica whose disk hangs",
+            withExceptions = MultipleFailuresError.class)
+    void aFollowersHungDiskStopsNoReadElsewhere() {
+        List<CompletableFuture<Order>> reads = new ArrayList<>();
+        for (int hung = 0; hung < 3; hung++) {
+            routers = Routers.spread(1, 1, 4);
+            Routers.Node follower = routers.nodes.get(hung);
+            if (!follower.leads()) {
+                follower.machine.disk().setSyncDelay(Routers.exactly(600_000));
+                for (int n = 0; n < 10; n++) {
+                    OrderKey next = key("o" + n);
+                    routers.result(routers.nodes.get(3).send(front -> front.submit(next, buy(1))));
+                    routers.runFor(1_000);
+                }
+                reads.add(readAt(routers.nodes.get(3), "o0"));
+            }
+        }
+
+        assertSoftly(promise -> reads.forEach(read -> promise.assertThat(read).isCompleted()));
+    }
+
+    private CompletableFuture<Order> readAt(Routers.Node node, String clientOrderId) {
+        CompletableFuture<Order> read = node.send(front -> front.order(ANN, new OrderRef.ByKey(key(clientOrderId))));
+        routers.await(read::isDone);
+        return read;
     }
 
     private void loseEveryArchive() {

@@ -1,7 +1,9 @@
 package io.crossvenue.lab.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
+import io.crossvenue.core.gateway.VenueTiming;
 import io.crossvenue.core.lead.jobs.Tactics;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Order;
@@ -18,6 +20,8 @@ import io.crossvenue.router.RouterEvent;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** A bug that one order trips ends that order, and at most some terms. */
 class LeaderFailuresTest {
@@ -28,6 +32,9 @@ class LeaderFailuresTest {
     /** The router throws whenever it asks about a venue for the order named "bad" from within this class. */
     private String failingIn = "";
 
+    /** The router throws whenever it asks a venue about any child. */
+    private boolean queriesFail;
+
     @BeforeEach
     void plantTheBug() {
         routers.world.survivesBugs = true;
@@ -36,6 +43,14 @@ class LeaderFailuresTest {
             public List<Offer> split(List<Offer> offers, Terms terms, long size) {
                 List<Offer> legs = Tactics.super.split(offers, terms, size);
                 return size != OVERPLANNED ? legs : Planner.together(legs, legs, terms.side());
+            }
+
+            @Override
+            public long firstAskNs(VenueTiming venue, long spareNs) {
+                if (queriesFail) {
+                    throw new IllegalStateException("a planted bug");
+                }
+                return Tactics.super.firstAskNs(venue, spareNs);
             }
 
             @Override
@@ -90,6 +105,23 @@ class LeaderFailuresTest {
         assertOnlyBadEnds();
         assertThat(routers.ask(front -> front.health(0)).alerts())
                 .anyMatch(alert -> alert.text().contains("the ledger refused its child"));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a throw that belongs to no order has nothing to blame, so each leader meets it again",
+            withExceptions = MultipleFailuresError.class)
+    void aFailureOfNoOrdersDoesNotDeposeLeadersForEver() {
+        routers.rest("o");
+        queriesFail = true;
+        routers.runFor(20_000);
+        long failures = routers.count(RouterEvent.LEADER_FAILED);
+        assertThat(failures).isPositive();
+
+        routers.runFor(20_000);
+
+        assertSoftly(promise ->
+                promise.assertThat(routers.count(RouterEvent.LEADER_FAILED)).isEqualTo(failures));
     }
 
     private void amendBad(long size, int limit) {

@@ -1,6 +1,7 @@
 package io.crossvenue.lab.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.RefusalCode;
@@ -26,6 +27,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** After more than 30 s without a majority, a shard trades nothing until an operator reopens it. Nothing less needs one. */
 class LongOutageTest {
@@ -202,6 +205,38 @@ class LongOutageTest {
             assertThat(routers.refusal(reopenAsDecidedAt(staleMicros))).isEqualTo(Refusal.Kind.OVERTAKEN);
         }
         assertHeld();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a reopen is compared with the start of the hold, and not with the end of the outage",
+            withExceptions = MultipleFailuresError.class)
+    void norDoesAWordFromWhileTheDisksStillHang() {
+        Routers.Node leader = routers.leader();
+        routers.others(leader).forEach(node -> node.machine.disk().setSyncDelay(Routers.exactly(52_000)));
+        routers.runFor(34_000);
+        var unused = leader.send(front -> front.submit(Routers.key("during"), Routers.RESTING));
+        routers.runFor(3_000);
+        var alsoUnused = reopenAsDecidedAt(routers.world.wallMicros());
+        routers.runFor(13_000);
+        routers.others(leader).forEach(node -> node.machine.disk().setSyncDelay(null));
+        routers.runFor(8_000);
+        assertThat(routers.count(RouterEvent.LONG_OUTAGE)).isPositive();
+
+        assertSoftly(promise -> promise.assertThat(routers.awaitsReopen()).isTrue());
+    }
+
+    /** To a router, a suspend is a jump of the wall clock while the monotonic one stands still. */
+    @Test
+    @ExpectedToFail(
+            value = "within a term, only the monotonic clock measures an outage",
+            withExceptions = MultipleFailuresError.class)
+    void aSuspendOfEveryMachineIsAnOutage() {
+        routers.nodes.forEach(node -> node.host.skewClock(40_000));
+        routers.runFor(5_000);
+
+        assertSoftly(promise ->
+                promise.assertThat(routers.count(RouterEvent.LONG_OUTAGE)).isPositive());
     }
 
     @Test

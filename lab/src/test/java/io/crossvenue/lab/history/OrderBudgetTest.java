@@ -2,6 +2,7 @@ package io.crossvenue.lab.history;
 
 import static io.crossvenue.lab.history.Routers.ANN;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.cancel.CancelAllBars.RequestName;
@@ -14,7 +15,9 @@ import io.crossvenue.core.desk.Trader;
 import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.core.order.OrderRef;
+import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TokenRange;
 import io.crossvenue.router.front.Front;
 import io.crossvenue.router.shard.leader.CancelAllHandler;
@@ -30,6 +33,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** The routers' heaps have room for some dozens of orders. */
 @Tag("slow")
@@ -79,6 +84,42 @@ class OrderBudgetTest {
         assertThat(refusal).contains("positions have taken");
         assertThat(refusalOf(front -> front.submit(new OrderKey("t0", "C0", "second"), Routers.buy(1))))
                 .isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "all holders share one bound on positions", withExceptions = MultipleFailuresError.class)
+    void oneBrokersCustomersLeaveRoomForAnotherTradersPosition() {
+        Trader broker = new Trader("acme", Role.BROKER, List.of(), Limits.UNSET);
+        routers.ask(front -> front.change("ops", new DeskChange.PutTraders(List.of(broker))));
+        String refusal = "";
+        for (int n = 0; n < 5_000 && refusal.isEmpty(); n++) {
+            routers.offerAt("0.50");
+            OrderKey key = new OrderKey("acme", "C0", "o" + n);
+            Terms terms = Routers.buy(1).with(OrderOptions.NONE.withAccount("c" + n));
+            refusal = refusalOf(front -> front.submit(key, terms));
+            routers.runFor(10);
+        }
+        assertThat(refusal).contains("positions have taken");
+
+        assertSoftly(promise -> promise.assertThat(refusalOf(submit("first"))).isEmpty());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a new shard takes its share of the heap from the others, whatever they hold",
+            withExceptions = MultipleFailuresError.class)
+    void addingAShardClosesNoOther() {
+        routers.nodes.stream().filter(node -> !node.host.alive()).forEach(Routers.Node::start);
+        routers.awaitReady();
+        int full = countUntilRefused(n -> submit("o" + n), "open orders");
+        IntStream.range(0, full / 4).forEach(n -> routers.cancel("o" + n));
+        routers.runFor(2_000);
+        assertThat(refusalOf(submit("before"))).isEmpty();
+
+        routers.askForShard(false);
+        routers.runFor(20_000);
+
+        assertSoftly(promise -> promise.assertThat(refusalOf(submit("after"))).isEmpty());
     }
 
     @Test

@@ -1,11 +1,13 @@
 package io.crossvenue.lab.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.ExtraTerms;
 import io.crossvenue.core.order.OrderOptions;
+import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Status;
@@ -21,6 +23,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** A backup holds a stop that waits, and so has no child. Alder sells at 0.50, and birch at 0.55. */
 @Tag("slow")
@@ -73,6 +77,23 @@ class RestoredOrdersTest {
         routers.nodes.forEach(node -> node.machine.powerOff());
         routers.nodes.forEach(Routers.Node::start);
         routers.awaitReady();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "an order that the backup has is answered for, though its children were forgotten",
+            withExceptions = MultipleFailuresError.class)
+    void aStopThatFilledAfterTheBackupIsNotShownAsUnfilled() {
+        routers.offerAt("0.53");
+        routers.await(() -> routers.order("stop").status() == Status.FILLED);
+
+        restore(routers.nodes, false);
+        routers.awaitReady();
+        routers.runFor(10_000);
+
+        String answer = routers.ask(front -> front.order(Routers.ANN, new OrderRef.ByKey(Routers.key("stop")))
+                .handle((order, refused) -> order == null ? "refused" : order.status() + " with " + order.filled()));
+        assertSoftly(promise -> promise.assertThat(answer).isNotEqualTo("CANCELLED with 0"));
     }
 
     @Test

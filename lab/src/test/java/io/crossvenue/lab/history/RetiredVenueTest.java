@@ -1,6 +1,7 @@
 package io.crossvenue.lab.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.DeskChange;
@@ -14,6 +15,8 @@ import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.Terms;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Real routers, of whose two venues birch retires. */
 class RetiredVenueTest {
@@ -71,6 +74,43 @@ class RetiredVenueTest {
         cutThePower();
 
         assertThat(routers.trade("undated", 7).status()).isEqualTo(Status.FILLED);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a child that was settled by hand counts as live until its venue answers",
+            withExceptions = MultipleFailuresError.class)
+    void aDeadOneRetiresOnceItsChildHasBeenSettledByHand() {
+        routers.ask(front -> front.submit(Routers.key("rests"), onBirch(Routers.RESTING)));
+        routers.runFor(500);
+        String child = routers.order("rests").children().get(0).id();
+        routers.world.machine("birch").powerOff();
+        change(new DeskChange.SetKill(BIRCH, true));
+        routers.runFor(10_000);
+        routers.ask(front -> front.settleByHand("ops", child, List.of(), "by phone", false));
+        routers.runFor(30_000);
+
+        var check = routers.send(front -> front.checkVenueRetirement("birch"));
+        routers.await(check::isDone);
+
+        assertSoftly(promise -> promise.assertThat(check).isCompleted());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a retirement neither looks at the orders that name only its venue, nor ends them",
+            withExceptions = MultipleFailuresError.class)
+    void noOrderGoesOnWaitingForIt() {
+        routers.ask(front -> front.submit(Routers.key("rests"), onBirch(Routers.RESTING)));
+        routers.runFor(500);
+        change(new DeskChange.SetKill(BIRCH, true));
+        routers.await(() -> routers.order("rests").unsettledChildren().isEmpty());
+
+        retire();
+        routers.runFor(10_000);
+
+        assertSoftly(
+                promise -> promise.assertThat(routers.order("rests").status()).isEqualTo(Status.CANCELLED));
     }
 
     private void cutThePower() {

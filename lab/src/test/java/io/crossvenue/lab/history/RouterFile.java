@@ -47,6 +47,9 @@ final class RouterFile {
     /** From its next start, in place of the usual number. */
     Integer maxShards;
 
+    /** From its next start, it keeps its whole log, as a quiet shard does. */
+    boolean takesNoSnapshots;
+
     static RouterSettings forgetful(
             int id,
             Finality finality,
@@ -99,6 +102,7 @@ final class RouterFile {
     RouterSettings edited(RouterSettings all) {
         Membership listed = all.membership();
         int id = listed.self();
+        Options replication = takesNoSnapshots ? all.replication().withSnapshotEntries(1_000_000) : all.replication();
         List<Address> peers = IntStream.range(0, listed.routers().size())
                 .mapToObj(peer -> peer == movedPeer || (cannotDial && peer != id)
                         ? new Address("r" + peer, 2)
@@ -110,9 +114,7 @@ final class RouterFile {
                 all.dataDir(),
                 all.witnessDir(),
                 all.peerTls(),
-                lastingWitnessDir == null
-                        ? all.replication()
-                        : all.replication().withLastingWitnessDir(lastingWitnessDir),
+                lastingWitnessDir == null ? replication : replication.withLastingWitnessDir(lastingWitnessDir),
                 all.venues().stream()
                         .map(venue -> new RouterSettings.VenueEndpoint(
                                 logonName == null

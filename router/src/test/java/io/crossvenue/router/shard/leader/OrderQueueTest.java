@@ -1,18 +1,25 @@
 package io.crossvenue.router.shard.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.Time;
+import io.crossvenue.core.order.Holders;
 import io.crossvenue.router.QueueLimits;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 class OrderQueueTest implements Time, OrderQueue.Outcomes<Integer> {
     private static final QueueLimits LIMITS = QueueLimits.DEFAULT;
@@ -49,6 +56,36 @@ class OrderQueueTest implements Time, OrderQueue.Outcomes<Integer> {
 
         assertThat(admitted).hasSize(1_000).isSorted();
         assertThat(shed).isEmpty();
+    }
+
+    /** The broker keeps 1,200 orders of different customers waiting, and the trader sends one in each turn. */
+    @Test
+    @ExpectedToFail(
+            value = "each of a broker's customers has a turn of its own",
+            withExceptions = MultipleFailuresError.class)
+    void aModestTraderIsServedBesideABusyBroker() {
+        settleIn();
+        List<Integer> traders = new ArrayList<>();
+
+        for (int turn = 0; turn < 250; turn++) {
+            int brokersWaiting = waiting() - unanswered(traders);
+            IntStream.range(brokersWaiting, 1_200)
+                    .forEach(each -> offerFrom(Holders.name("B", "c" + offeredAtNs.size())));
+            traders.add(offeredAtNs.size());
+            offerFrom("T");
+            turn(20);
+        }
+
+        assertThat(shed).isEmpty();
+        assertSoftly(promise -> promise.assertThat(
+                        timedOut.stream().filter(traders::contains).count())
+                .isZero());
+    }
+
+    private int unanswered(List<Integer> orders) {
+        Set<Integer> left = new HashSet<>(orders);
+        Stream.of(admitted, shed, timedOut).flatMap(List::stream).forEach(left::remove);
+        return left.size();
     }
 
     @Test
