@@ -214,6 +214,16 @@ class AccessTest {
     }
 
     @Test
+    void aRouterThatHasADeskButCanConfirmNoKeyNamesTheRescueKeyInItsVouch() throws IOException {
+        String step = "run on this router's machine: crossvenue admin vouch 0 --accept-loss";
+        ReplicaStatus empty = new ReplicaStatus("recovering", 0, -1, 0, false, step);
+        server.replicas = List.of(new Front.ReplicaView(1, 0, empty, VenueContact.NONE));
+        server.front.ready = false;
+
+        assertThat(json(server.get("/v1/status", "")).path("waitingFor").asText()).endsWith(step + " --key-file rescue.key");
+    }
+
+    @Test
     void theStatusAsksForAReopenOnlyOnceItsReplicasAreReady() throws IOException {
         server.front.awaitsReopen = true;
         ReplicaStatus empty = new ReplicaStatus("recovering", 0, -1, 0, false, "a replica that has a log");
