@@ -152,7 +152,8 @@ final class StatusCalls {
     /** A router that cannot check operators' keys spells out a command that works without one. */
     private Front.ReplicaView withRescueKey(Front.ReplicaView replica) {
         ReplicaStatus status = replica.status();
-        boolean confirmsKeys = apiThread.front().desk().revision() > 0 && apiThread.front().ready();
+        boolean confirmsKeys =
+                apiThread.front().desk().revision() > 0 && apiThread.front().ready();
         if (confirmsKeys || !NextStep.endsWithVouching(status.waitingFor())) {
             return replica;
         }

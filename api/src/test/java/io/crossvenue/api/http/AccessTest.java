@@ -220,7 +220,8 @@ class AccessTest {
         server.replicas = List.of(new Front.ReplicaView(1, 0, empty, VenueContact.NONE));
         server.front.ready = false;
 
-        assertThat(json(server.get("/v1/status", "")).path("waitingFor").asText()).endsWith(step + " --key-file rescue.key");
+        assertThat(json(server.get("/v1/status", "")).path("waitingFor").asText())
+                .endsWith(step + " --key-file rescue.key");
     }
 
     @Test

@@ -570,16 +570,44 @@ class AddedShardTest {
         start(1, 3);
         List<Storage.Image> backups = backUp();
         restOnAnAddedShard();
+
+        restoreWithoutRouter2(backups);
+
+        routers.await(() -> routers.liveAtVenue() == 0);
+        assertThat(routers.nodes.get(0).router.placement().shard(1).isFounding())
+                .isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soIsTheChildOfTheShardAfterIt(boolean foundLater) {
+        FaultyAdapter adapter = startWithFaultyAdapter();
+        List<Storage.Image> backups = backUp();
+        restOnAnAddedShard();
+        routers.addShard(false);
+        Contract second = new Contract("C98", "", List.of()).onShard(2);
+        routers.ask(front -> front.change("ops", new DeskChange.PutContracts(List.of(second))));
+        routers.runFor(2_000);
+        routers.ask(front -> front.submit(new OrderKey("ann", "C98", "second"), RESTING));
+        routers.await(() -> routers.liveAtVenue() == 2);
+        adapter.grantedShards = foundLater ? 2 : 3;
+
+        restoreWithoutRouter2(backups);
+        routers.await(() -> routers.liveAtVenue() < 2);
+        adapter.grantedShards = 3;
+
+        routers.await(() -> routers.liveAtVenue() == 0);
+        assertThat(routers.nodes.get(0).router.placement().shard(2).isFounding())
+                .isTrue();
+    }
+
+    private void restoreWithoutRouter2(List<Storage.Image> backups) {
         routers.nodes.forEach(node -> node.machine.powerOff());
         routers.nodes.forEach(node -> node.machine.disk().restore(backups.get(node.id)));
-
         List<Routers.Node> left = routers.nodes.subList(0, 2);
         left.forEach(Routers.Node::start);
         routers.runFor(3_000);
         left.forEach(node -> routers.result(node.router.vouchWithout(2)));
-
-        routers.await(() -> routers.liveAtVenue() == 0);
-        assertThat(left.get(0).router.placement().shard(1).isFounding()).isTrue();
     }
 
     @Test

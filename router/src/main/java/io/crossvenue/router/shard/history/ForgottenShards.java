@@ -102,7 +102,7 @@ final class ForgottenShards {
     /** The shards before this one are accounted for. */
     private void searchFrom(int shard, Runnable done, LongConsumer refused) {
         if (shard < context.shardsPlaced()) {
-            awaitCheck(shard, term.nowNs(), () -> searchFrom(shard + 1, done, refused));
+            awaitCheck(shard, term.nowNs(), () -> searchFrom(shard + 1, done, refused), refused);
             return;
         } else if (shard <= highestSeen) {
             LOG.error(
@@ -180,14 +180,20 @@ final class ForgottenShards {
         highestSeen = Math.max(highestSeen, shard);
     }
 
-    private void awaitCheck(int shard, long sinceNs, Runnable then) {
-        if (!isFounding(shard)) {
-            askWhetherChecked(shard, then);
-            return;
-        } else if (term.nowNs() - sinceNs > FOUNDING_NS) {
-            cancelChildrenOf(shard);
+    /** A shard that cannot begin must not keep the children of later shards alive, whether or not those have been found yet. */
+    private void awaitCheck(int shard, long sinceNs, Runnable then, LongConsumer refused) {
+        Runnable again = () -> term.after(AGAIN_NS, () -> awaitCheck(shard, sinceNs, then, refused));
+        boolean overdue = term.nowNs() - sinceNs > FOUNDING_NS;
+        if (overdue) {
+            IntStream.range(1, context.shardsPlaced()).filter(this::isFounding).forEach(this::cancelChildrenOf);
         }
-        term.after(AGAIN_NS, () -> awaitCheck(shard, sinceNs, then));
+        if (!isFounding(shard)) {
+            askWhetherChecked(shard, then, again);
+        } else if (overdue && pulls.values().stream().allMatch(SessionPull::isDone)) {
+            searchFrom(context.shardsPlaced(), again, refused);
+        } else {
+            again.run();
+        }
     }
 
     /** A shard that has yet to begin has sent no child, so any that is live is from a life that the cluster has forgotten. */
@@ -220,7 +226,7 @@ final class ForgottenShards {
         }
     }
 
-    private void askWhetherChecked(int shard, Runnable then) {
+    private void askWhetherChecked(int shard, Runnable then, Runnable otherwise) {
         context.health()
                 .ask(
                         shard,
@@ -228,7 +234,7 @@ final class ForgottenShards {
                             if (health != null && hasChecked(health)) {
                                 then.run();
                             } else {
-                                term.after(AGAIN_NS, () -> askWhetherChecked(shard, then));
+                                otherwise.run();
                             }
                         }));
     }
