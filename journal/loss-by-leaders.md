@@ -49,6 +49,7 @@ But the old code had no rule for an adjustment, a late opening or a changed star
 `LastReadings` and `LossFile` (216 lines) stay, because a shard that is away must count as it last did through restarts.
 
 ## Wrong guesses
+- A second round of tests found [four more bugs](bugs/loss-limit-second-round.md) in this design.
 - A day that opened within 5 s of its start was taken to have fresh marks. Routers that return at that very moment have the evening's. A new leader now doubts its marks too.
 - A shard that was away made every check wait its 500 ms. Only the first does now.
 - A replica repeats its stops to every front ten times a second, which was cheap while a stop named one trader. It now sends only those that are new.

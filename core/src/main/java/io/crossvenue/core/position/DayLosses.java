@@ -34,9 +34,21 @@ public final class DayLosses {
     private final LossBook book;
     private final Desk desk;
     private final int shard;
+    private final long caughtUpMicros;
 
-    /** @param marks those that have moved since the book was frozen */
-    public DayLosses(PositionView view, LossBook book, List<Mark> marks, Desk desk, int shard, long dayMicros) {
+    /**
+     * @param marks those that have moved since the book was frozen
+     * @param caughtUpMicros a result that was saved before then may have come while the shard had no leader
+     */
+    public DayLosses(
+            PositionView view,
+            LossBook book,
+            List<Mark> marks,
+            Desk desk,
+            int shard,
+            long dayMicros,
+            long caughtUpMicros) {
+        this.caughtUpMicros = caughtUpMicros;
         this.view = view;
         this.book = book.plus(new LossBook.Rows(0, marks, List.of()));
         this.desk = desk;
@@ -68,7 +80,8 @@ public final class DayLosses {
             for (Unpriced guess : guesses) {
                 Mark mark = markOf(guess.contract());
                 if (mark != null && mark.current()) {
-                    long more = Sizes.totalMicros(mark.micros(), guess.size()) - guess.micros();
+                    long more =
+                            hasLaterResult(guess) ? 0 : Sizes.totalMicros(mark.micros(), guess.size()) - guess.micros();
                     entries.add(new Entry(name, 0, more, guess.negated()));
                     openingMicros += more;
                 }
@@ -82,6 +95,13 @@ public final class DayLosses {
         }
     }
 
+    /** Such a result is a gain or a loss from the guess, and no price for it. */
+    private boolean hasLaterResult(Unpriced guess) {
+        Resolution results = desk.ends().lastResults(guess.contract());
+        return results.agreedPrice().isPresent()
+                && (!guess.adjustment().isEmpty() || results.lastMicros() > caughtUpMicros);
+    }
+
     /** Returns the new opening. */
     private long open(Trader trader, long sinceMicros) {
         String name = trader.name();
@@ -93,7 +113,7 @@ public final class DayLosses {
             Mark mark = markOf(contract);
             TraderPosition position = paidOut(name, contract);
             if ((mark == null || !mark.current()) && position.size() != 0) {
-                entries.add(new Entry(name, 0, 0, new Unpriced(contract, position.size(), value(position, mark))));
+                entries.add(new Entry(name, 0, 0, new Unpriced(contract, position.size(), value(position, mark), "")));
             }
         }
         return profit(name);

@@ -11,6 +11,7 @@ import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.desk.LossCount;
+import io.crossvenue.core.desk.Payout;
 import io.crossvenue.core.desk.Role;
 import io.crossvenue.core.desk.Trader;
 import io.crossvenue.core.desk.TradingDay;
@@ -34,6 +35,7 @@ import io.crossvenue.venue.config.Faults;
 import io.crossvenue.venue.config.OtherOrders;
 import io.crossvenue.venue.config.VenueEvent;
 import io.crossvenue.venue.config.VenueSettings;
+import io.crossvenue.virtual.Conditions;
 import java.math.BigDecimal;
 import java.util.Collections;
 import java.util.List;
@@ -45,6 +47,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Ann may lose $500 a day. */
 @Tag("slow")
@@ -712,6 +715,198 @@ class LossLimitTest {
         assertThat(isBreached()).isFalse();
         lose(contractOn(0), 400);
         assertThat(ann().loss().breachMicros()).isEqualTo(600_000_000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0.59, 0.61, false", "0.46, 0.48, false", "0.59, 0.61, true"})
+    void anAdjustmentThatIsUndoneLeavesNoTraceInTheDay(String bid, String ask, boolean restarts) {
+        limitAnn();
+        quote("0.49", "0.51");
+        Adjustment wrong = book("wrong", 9_000);
+        quote(bid, ask);
+        if (restarts) {
+            routers.nodes.forEach(node -> node.host.kill());
+            startAllBut(List.of());
+        }
+
+        change(new DeskChange.Adjust(List.of(wrong.undo("ops"))));
+        lose("C0", 501);
+
+        assertThat(ann().loss().breachMicros()).isEqualTo(501_000_000);
+    }
+
+    @Test
+    void anUndoGivesBackNothingFromBeforeABreachWasLifted() {
+        limitAnn();
+        quote("0.49", "0.51");
+        Adjustment wrong = book("wrong", 5_000);
+        quote("0.39", "0.41");
+        change(new DeskChange.SetKill(new Kill(Kill.Scope.TRADER, "ann"), false));
+        routers.runFor(2_000);
+
+        change(new DeskChange.Adjust(List.of(wrong.undo("ops"))));
+        lose("C0", 501);
+
+        assertThat(ann().loss().breachMicros()).isEqualTo(501_000_000);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the marks of the day's start are not kept", withExceptions = AssertionError.class)
+    void anAdjustmentOfAnEarlierDayThatIsUndoneLeavesNoTraceInThisOne() {
+        limitAnn();
+        quote("0.49", "0.51");
+        Adjustment wrong = book("wrong", 5_000);
+        startADayInAMinute();
+        routers.runFor(62_000);
+        quote("0.59", "0.61");
+
+        change(new DeskChange.Adjust(List.of(wrong.undo("ops"))));
+        lose("C0", 501);
+
+        assertThat(isBreached()).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "a booking counts from the last mark, however old", withExceptions = AssertionError.class)
+    void aBookingInAOneSidedMarketInventsNoLoss() {
+        limitAnn();
+        quote("0.49", "0.51");
+        routers.trade("first", 1);
+        routers.runFor(2_000);
+        bidOnly("0.20");
+        book("new", 2_100);
+
+        quote("0.20", "0.22");
+
+        assertThat(isBreached()).isFalse();
+    }
+
+    @Test
+    void aResultCountsAgainstABookingThatNeverHadAPrice() {
+        limitAnn();
+        change(new DeskChange.PutContracts(
+                List.of(new Contract("C0", "", List.of(new Listing("alder", "none", Outcome.YES))))));
+        routers.runFor(1_000);
+        book("old", 5_000);
+
+        change(new DeskChange.Resolve(List.of(new Payout("C0", Payout.ALL_VENUES, 0, false, 0))));
+        routers.runFor(2_000);
+
+        assertThat(ann().loss().breachMicros()).isEqualTo(5_000_000_000L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aResultOfTodayCountsThoughTheDayOpenedWithNoPrice(boolean allWereDown) {
+        limitAnn();
+        quote("0.49", "0.51");
+        routers.trade("held", 10_000);
+        routers.runFor(2_000);
+        routers.venue.loop().execute(() -> routers.venue.setBook("C0", new OtherOrders(List.of(), List.of())));
+        if (allWereDown) {
+            passANightWithAllRoutersDown(() -> {});
+            routers.runFor(30_000);
+        } else {
+            handOverAsADayBegins(() -> {});
+        }
+
+        routers.play(new VenueEvent.Resolve("C0", BigDecimal.ZERO));
+        routers.runFor(3_000);
+
+        assertThat(ann().loss().breachMicros()).isEqualTo(5_000_000_000L);
+    }
+
+    @Test
+    void aResultOfTheNightDoesNot() {
+        limitAnn();
+        quote("0.49", "0.51");
+        routers.trade("held", 10_000);
+
+        passANightWithAllRoutersDown(() -> routers.play(new VenueEvent.Resolve("C0", BigDecimal.ZERO)));
+        change(new DeskChange.PutContracts(List.of(new Contract("other", "", List.of()))));
+        lose("other", 501);
+
+        assertThat(ann().loss().breachMicros()).isEqualTo(501_000_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDayDoesNotOpenAtTheMiddleOfAWideVenue(boolean allWereDown) {
+        holdBesideBirch("0.05", "0.55", true);
+        Runnable halt = () -> routers.play(new VenueEvent.Halt(allWereDown ? 85.0 : 14.0));
+        if (allWereDown) {
+            passANightWithAllRoutersDown(halt);
+        } else {
+            handOverAsADayBegins(halt);
+        }
+        routers.runFor(15_000);
+
+        quote("0.43", "0.45");
+
+        assertThat(ann().loss().breachMicros()).isEqualTo(600_000_000);
+    }
+
+    @Test
+    void aOneSidedMorningBringsNoNightIntoTheDay() {
+        limitAnn();
+        quote("0.49", "0.51");
+        routers.trade("held", 10_000);
+        passANightWithAllRoutersDown(() -> bidOnly("0.29"));
+
+        quote("0.29", "0.31");
+        lose("C0", 501);
+
+        assertThat(ann().loss().breachMicros()).isEqualTo(501_000_000);
+    }
+
+    @Test
+    void aSlowShardIsJudgedWhileAnotherIsAway() {
+        String falling = holdOnShard(0);
+        routers.majorityOnlyOf(1).forEach(node -> node.host.kill());
+        Conditions calm = Conditions.CALM;
+        for (long millis = 5; millis <= 75; millis += 5) {
+            routers.world.setConditions(
+                    new Conditions(Routers.exactly(millis), calm.handoff(), calm.worker(), calm.sync(), 0));
+            routers.runFor(1_000);
+        }
+        routers.runFor(5_000);
+
+        quote(falling, "0.43", "0.45");
+        routers.runFor(5_000);
+
+        assertThat(isBreachedOn(0)).isTrue();
+    }
+
+    /** Books 10,000 of C0 to Ann. */
+    private Adjustment book(String id, int price) {
+        Adjustment adjustment = new Adjustment(id, "ann", "C0", "alder", Sizes.of(10_000), price, 0, "", "ops", 0);
+        change(new DeskChange.Adjust(List.of(adjustment)));
+        routers.runFor(2_000);
+        return adjustment;
+    }
+
+    private void bidOnly(String bid) {
+        OtherOrders oneSide = new OtherOrders(book(bid, "0.99").bids(), List.of());
+        routers.venue.loop().execute(() -> routers.venue.setBook("C0", oneSide));
+        routers.runFor(1_500);
+    }
+
+    private void passANightWithAllRoutersDown(Runnable meanwhile) {
+        startADayInAMinute();
+        routers.runFor(2_000);
+        routers.nodes.forEach(node -> node.host.kill());
+        meanwhile.run();
+        routers.runFor(62_000);
+        startAllBut(List.of());
+    }
+
+    private void handOverAsADayBegins(Runnable justBefore) {
+        startADayInAMinute();
+        routers.runFor(54_000 - routers.world.wallMicros() / 1_000 % 60_000);
+        justBefore.run();
+        routers.runFor(4_800);
+        routers.leader().router.handOver();
+        routers.runFor(10_000);
     }
 
     /** On five routers and two shards, Ann is limited and holds 10,000 of the contract that is returned, at 0.50. */

@@ -40,10 +40,13 @@ public final class LossKeeper {
     private static final long IDLE_NS = 10_000 * Time.MILLIS;
     /** Routers ask at the same moment of each second, and share a pass. */
     private static final long SHARED_NS = 250 * Time.MILLIS;
-    /** A day that is opened later than this, or by a new leader, takes no mark from before then. */
+    /** A day that is opened later than this, or by a new leader after a gap, takes no mark from before then. */
     private static final long LATE_MICROS = 5 * SECOND_MICROS;
     /** Such a day waits so long into the term, so that most contracts have a sure price. */
     private static final long FEEDS_NS = 2_000 * Time.MILLIS;
+
+    /** By so long into a term, venues have repeated the results that came while the shard had no leader. */
+    private static final long RESULTS_MICROS = 30 * SECOND_MICROS;
 
     private static final long SLICE_REST_NS = 2 * Time.MILLIS;
     private static final int PAGE_ROWS = 5_000;
@@ -112,15 +115,22 @@ public final class LossKeeper {
             return;
         }
         long day;
+        long daySoon;
         try {
             day = TradingDays.start(desk, term.wallMicros());
+            daySoon = TradingDays.start(desk, term.wallMicros() + LATE_MICROS);
         } catch (DateTimeException unknownZone) {
             alert(TradingDays.whyUnknown(
                     desk, "the leader of shard " + ledger.ids().shard()));
             return;
         }
-        boolean late =
-                day > book.dayMicros && (term.wallMicros() - day > LATE_MICROS || day - startMicros < FEEDS_NS / 1_000);
+        if (daySoon > Math.max(day, book.eveMicros)
+                && term.nowNs() - startNs >= FEEDS_NS
+                && !book.marks().isEmpty()) {
+            propose(new LossBook.Rows(0, List.of(), List.of(), daySoon, List.of()));
+        }
+        boolean afterGap = day - startMicros < FEEDS_NS / 1_000 && book.eveMicros != day;
+        boolean late = day > book.dayMicros && (term.wallMicros() - day > LATE_MICROS || afterGap);
         boolean idle = term.nowNs() - passedNs >= IDLE_NS;
         boolean counts = !waiting.isEmpty()
                 || day > book.dayMicros
@@ -190,7 +200,8 @@ public final class LossKeeper {
             "FutureReturnValueIgnored") // A throw on a worker would halt the router, so it is brought back here.
     private void addUp(Desk desk, LossBook book, List<Mark> moved, PositionView view, long day) {
         int shard = term.leader.ahead().ids().shard();
-        CompletableFuture.supplyAsync(() -> new DayLosses(view, book, moved, desk, shard, day), worker)
+        CompletableFuture.supplyAsync(
+                        () -> new DayLosses(view, book, moved, desk, shard, day, startMicros + RESULTS_MICROS), worker)
                 .whenComplete((losses, failure) -> term.execute(() -> {
                     if (failure == null) {
                         log(losses.entries, slice -> new LossBook.Rows(0, List.of(), slice), () -> {

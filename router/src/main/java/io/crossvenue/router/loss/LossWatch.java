@@ -115,10 +115,13 @@ public final class LossWatch {
     private void read(Desk asOf, Desk earlier) {
         int shards = front.get().shards().count();
         List<Reading> fresh = new ArrayList<>();
+        Runnable judgeSome = () -> DeskWatchers.run(host, () -> judge(fresh, asOf, earlier));
+        CompletableFuture<Void> overdue = new CompletableFuture<>();
+        overdue.thenRun(judgeSome);
         Loop.Timer patience = loop.schedule(anyAway ? 0 : PATIENCE_NS, () -> {
             anyAway = true;
             readings.askOthers();
-            loop.schedule(OTHERS_NS, () -> DeskWatchers.run(host, () -> judge(fresh, asOf, earlier)));
+            loop.schedule(OTHERS_NS, () -> overdue.complete(null));
         });
         IntStream.range(0, shards)
                 .filter(shard -> !asked.containsKey(shard) || asked.get(shard).isDone())
@@ -130,6 +133,8 @@ public final class LossWatch {
                                 patience.cancel();
                                 anyAway = false;
                                 DeskWatchers.run(host, () -> judge(fresh, asOf, asOf));
+                            } else if (overdue.isDone()) {
+                                judgeSome.run();
                             }
                         })));
     }

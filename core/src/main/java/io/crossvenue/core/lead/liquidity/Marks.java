@@ -29,14 +29,14 @@ public record Marks(Ledger ledger, Liquidity liquidity) {
         boolean sure = bid + offer != 0 && !bids.inDoubt() && !offers.inDoubt();
         long was = last == null ? lastKnown(contract) : last.micros();
         boolean current = was != Valuation.NO_MARK && !afterGap && (last == null || last.current());
-        if (sure && bid != 0 && offer != 0 && (!current || hasEveryBook(contract))) {
+        if (sure && bid != 0 && offer != 0 && (was == Valuation.NO_MARK || hasEveryBook(contract))) {
             return new Mark(contract, (bid + offer) / 2, true);
         } else if (was == Valuation.NO_MARK) {
             return sure ? new Mark(contract, bid + offer, true) : null;
-        } else if (!current && bid + offer == 0) {
-            return new Mark(contract, was, false);
         }
-        return new Mark(contract, Math.min(Math.max(was, bid), offer == 0 ? Long.MAX_VALUE : offer), true);
+        long bounded = Math.min(Math.max(was, bid), offer == 0 ? Long.MAX_VALUE : offer);
+        // One side alone says nothing of an old mark that it does not reach.
+        return new Mark(contract, bounded, current || (bid != 0 && offer != 0) || bounded == bid + offer);
     }
 
     /** Without the tightest venue, the middle of the rest can be far from any price that has traded. */
