@@ -104,6 +104,7 @@ class HeldChangeTest extends ConsoleFixture {
                 window.fetch = async (url, options) => {
                     if (options.method === "DELETE") {
                         window.earlyByMs = Date.now() + 60000 - Date.parse(new Headers(options.headers).get("Crossvenue-Decided"));
+                        window.sequence = new Headers(options.headers).get("Crossvenue-Sequence");
                     }
                     const answer = await real(url, options);
                     if (!String(url).endsWith("/v1/status")) return answer;
@@ -121,6 +122,7 @@ class HeldChangeTest extends ConsoleFixture {
 
         browser.seesNo("dialog[open]");
         assertThat((Long) browser.run("return earlyByMs")).isLessThan(500);
+        assertThat((String) browser.run("return sequence")).matches("[0-9]+\\.1");
     }
 
     @Test
