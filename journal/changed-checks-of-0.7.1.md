@@ -53,12 +53,15 @@ A second, model-run reader, who wrote none of these changes, read the diff of ev
 | `MassCancelOrderTest`, a held-up cancel | It took any failure for `held-up`, and any reach from 90 to 140 ms. | It demands that code, and a reach from 99 to 101 ms. |
 | `PullOutlivesItsRouterTest` | A new staging replaced the amendment that comes while its venue has no session. | Both are staged, with and without a pull. |
 
+With a limit of $150, 100 campaign seeds passed. With a router made to wait for a loss of 125% of the limit, one of them failed, and only the restored half of `breach-missed` saw it.
+
 ### Weaker, and accepted
 
 | Check | Why |
 |---|---|
 | A held-up cancel-all ends orders up to 100 ms after it, where the test had 140 | The promise is to spare those after 150 ms, and dates have errors. An order that is spared in between gets the answer `held-up`. |
 | `mostInAll` for other closes, and `PromiseTest`'s "4, birch" | A close is now capped by the net position. `closed-past-zero` and the outside check judge that too, and "3, birch" is a new control. |
+| `PriceCheck.endedShort` counts what is left of the net position in whole contracts | A venue's part already counted so. It excuses less than one contract, and a row with exactly one is still caught. |
 | `OwnOffers.tradedThrough` | It counts only the size that stayed, and only if a child filled there after the feed's time. It has three controls. |
 | `QueryLines` | The wait needs the venue's own record of first queries about older children, at 80% of its limit or more. Any gap ends it. |
 | `childHeld` | The claim was real, and is bounded by its price, size and time. Any held commit in that time is enough, which is generous. It has three controls. |
@@ -80,8 +83,14 @@ A second, model-run reader, who wrote none of these changes, read the diff of ev
 | `AddedShardTest`, `StreamGapTest`, `VenueAwayAtStartTest`, `RestoredBackupTest`, `HttpApiTest`, and the tests of cursors and `May-Repeat` | They pin the new rules for restores. A probe that is refused on purpose is surer than one that came first by chance. |
 | `SessionTest`, `WhatStandsTest`, and the other mends above | Only numbers or waits changed. |
 | `KalshiRunTest` cuts the cash four times | It failed because nothing had happened to judge. Its assertion is the same, and exact. The commit that shifted its draws was not found. |
-| Not listed by their authors: `PlacementTest`, `RouterConfigTest`, `RecoveredFoldersTest`, `KalshiFeedTest`, and the formats' versions | New wording, names or files. Nothing was lost. |
-| New expected failures in `SlowLinkTest`, `CrossedListingsTest` and `KalshiFaultsTest` | None was a passing test at 524f0177b. Each is a known issue. |
+| Not listed by their authors: `PlacementTest`, `RouterConfigTest`, `RecoveredFoldersTest`, and the formats' versions | New wording, names or files. Nothing was lost. |
+| `KalshiFeedTest` | It pins the new state for unknown fees at the same moment. |
+| `test_clock.py` | It pinned a date in the future. `CancelAllTest` now holds the promise itself. |
+
+### New expected failures
+
+No test that existed at 524f0177b was marked as an expected failure. Of the new ones, only the three in `SlowLinkTest` were tried on that commit.
+**Two of them pass there,** so they are a cost of measuring an engine's clock: `anOrderThatFollowsAConfirmedCancelAllEntersThoughAnswersAreSlow` and `aMassCancelEndsAnotherSendersLatestOrderThoughAnswersAreSlow`. The known issues and the upgrade steps tell of both.
 
 ### The rescue key in a backup
 
@@ -93,5 +102,6 @@ Merely leaving the key out of the case's copy would test nothing, so it was repl
 | Case | Result |
 |---|---|
 | Copy with the options that the runbook's `rsync` really has, and try every key in the copy | It passes, and fails before the fix. |
+| Copy the whole folder, and try its key after ten minutes | The key is refused, and the live file's works. |
 
 The runbook also calls a volume's snapshot a backup. For its first ten minutes such a copy still makes an operator, as [the manual](../docs/security.md) says. So the fix is whole for `rsync`, and partial for snapshots.
