@@ -217,7 +217,7 @@ class LongOutageTest {
         routers.runFor(34_000);
         var unused = leader.send(front -> front.submit(Routers.key("during"), Routers.RESTING));
         routers.runFor(3_000);
-        var alsoUnused = reopenAsDecidedAt(routers.world.wallMicros());
+        var unusedReopen = reopenAsDecidedAt(routers.world.wallMicros());
         routers.runFor(13_000);
         routers.others(leader).forEach(node -> node.machine.disk().setSyncDelay(null));
         routers.runFor(8_000);
