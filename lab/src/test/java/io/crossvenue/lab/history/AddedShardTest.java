@@ -5,6 +5,7 @@ import static io.crossvenue.lab.history.Routers.RESTING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.crossvenue.core.Refusal;
@@ -55,6 +56,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Shards that are added to real routers. The venue lists C0 to C99. */
 class AddedShardTest {
@@ -498,6 +501,28 @@ class AddedShardTest {
         assertThat(routers.refusal(routers.send(front -> front.submit(NEW, Routers.buy(7)))))
                 .isEqualTo(Refusal.Kind.FORGOTTEN);
         assertThat(routers.childrenAtVenue()).isOne();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a new shard takes its first start for a possible loss",
+            withExceptions = MultipleFailuresError.class)
+    void theWaiverThatANewShardNeedsRefusesNoOrderOnAnother() {
+        routers = Routers.withBirch(1, 1);
+        routers.restartVenueAs(VenueSettings.Finality.ORDERED);
+        list(0);
+        trade(new OrderKey("ann", NEW.contract(), "before"));
+        routers.world.machine("birch").powerOff();
+        routers.askForShard(false);
+        routers.runFor(10_000);
+        routers.ask(front -> front.waive("ops", "birch", Timing.NONE));
+        routers.await(() -> routers.shards().count() == 2);
+        routers.runFor(3_000);
+
+        var submit = routers.send(front -> front.submit(NEW, Routers.buy(7)));
+        routers.await(submit::isDone);
+
+        assertSoftly(promise -> promise.assertThat(submit).isCompleted());
     }
 
     @Test
