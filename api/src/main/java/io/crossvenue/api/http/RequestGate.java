@@ -207,6 +207,12 @@ final class RequestGate implements Handler<RoutingContext> {
         }
 
         private Problem wrongKey() {
+            if (operation.access() == Operation.Access.RESCUER && local.isRescueKey(keyHash)) {
+                return new Problem(
+                        HttpCode.BAD_KEY,
+                        "this router can check keys, so use an operator's key in place of "
+                                + LocalRouter.RESCUE_KEY_FILE);
+            }
             boolean rescuable = operation.access() == Operation.Access.KEY_ISSUER;
             return new Problem(
                     HttpCode.BAD_KEY, WRONG_KEY + (rescuable ? "; if no operator has a key, " + useRescueKey() : ""));

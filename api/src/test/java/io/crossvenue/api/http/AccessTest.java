@@ -123,6 +123,13 @@ class AccessTest {
     }
 
     @Test
+    void aRouterThatCanCheckKeysTellsARescuerToUseAnOperatorsKey() {
+        assertThat(server.call("POST", "/v1/admin/pull", TestServer.RESCUE_KEY, "{\"router\":1}")
+                        .body())
+                .contains("use an operator's key");
+    }
+
+    @Test
     void aRouterWhoseRestoredDeskLacksTheOperatorsKeyAsksForTheRescueKey() {
         server.front.ready = false;
 

@@ -601,6 +601,9 @@ class AddedShardTest {
         routers.await(() -> routers.liveAtVenue() == 0);
         assertThat(routers.nodes.get(0).router.placement().shard(1).isFounding())
                 .isTrue();
+        assertThat(routers.refused(
+                        routers.nodes.get(0).send(front -> front.submit(Routers.key("early"), Routers.buy(7)))))
+                .hasMessageContaining("admin placement");
     }
 
     @ParameterizedTest
