@@ -75,7 +75,7 @@ public final class LossBook {
             long micros,
             @Nullable Unpriced unpriced) {}
 
-    /** @param sinceMicros the time of the opening that it went into */
+    /** An adjustment that went into the opening of {@code sinceMicros}. */
     public record Booked(String adjustment, long sinceMicros, long micros) {}
 
     /** A change to a book, or all of one. It is stored. */
