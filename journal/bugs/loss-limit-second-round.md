@@ -9,6 +9,8 @@
 | A result's whole loss vanished. | The result was taken as the price of an opening that was still a guess. | A result leaves a booking's guess standing. It replaces an opening's only in a term's first 30 s, when it may be the night's. | `aResultCountsAgainstABookingThatNeverHadAPrice`, `aResultOfTodayCountsThoughTheDayOpenedWithNoPrice` |
 | A day opened at a wide venue's middle, or at the evening's mark beside a lone bid. | Any handover at the day's start made it late, and a late day took whatever showed first. | A leader logs that it kept the marks just before the day. An old mark becomes current only between two sides, or when one side moves it. | `aDayDoesNotOpenAtTheMiddleOfAWideVenue`, `aOneSidedMorningBringsNoNightIntoTheDay` |
 
+The tester also found that `admin adjust` could not give `tradedAt`, and that a repeat which added it was accepted and changed nothing. There is now `--traded-at`, and such a repeat is refused (`PositionCommandsTest`).
+
 **Cost.** A row for each adjustment until the next day, and one log entry a day on each shard. After a late opening, a move while only one side shows, and does not reach the old mark, is taken for the night's.
 
 **Still open,** each with a marked test.

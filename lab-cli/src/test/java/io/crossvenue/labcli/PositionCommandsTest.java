@@ -178,6 +178,17 @@ class PositionCommandsTest {
     }
 
     @Test
+    void anAdjustmentsTimeOfTradeIsPartOfItsTerms() throws Exception {
+        String dated = "admin adjust T0 C7 alder 10 0.40 --id dated --traded-at 2024-05-01T12:00:00Z";
+        assertThat(terminal.json(dated).path("tradedAt").asText()).startsWith("2024-05-01T12:00:00");
+        terminal.ok(dated);
+        terminal.ok("admin adjust T0 C7 alder -10 0.40 --id undated");
+
+        assertThat(terminal.refused("admin adjust T0 C7 alder -10 0.40 --id undated --traded-at 2024-05-01T12:00:00Z"))
+                .contains("booked with other terms");
+    }
+
+    @Test
     void undoingAnAdjustmentRestoresTheCostAndTheProfitOnce() throws Exception {
         terminal.ok("admin adjust T0 C5 alder 10 0.385 --fee 0.06 --id right");
         String before = terminal.ok("positions C5");

@@ -55,6 +55,13 @@ final class AdjustmentCommands {
                 description = "Give this venue and cost to size that an upgrade carried over. The total stays.")
         boolean carried;
 
+        @Option(
+                names = "--traded-at",
+                paramLabel = "TIME",
+                description = "RFC 3339. A trade of today counts in the daily loss at its own price.")
+        @Nullable
+        String tradedAt;
+
         @Option(names = "--note", description = "Why it is needed.")
         @Nullable
         String note;
@@ -70,6 +77,7 @@ final class AdjustmentCommands {
                     .put("price", price)
                     .put("fee", fee)
                     .put("carried", carried)
+                    .put("tradedAt", tradedAt)
                     .put("note", note);
             show(
                     api.call("POST", admin("adjustments"), adjustment),

@@ -156,8 +156,10 @@ public record Adjustment(
         return carried || desk.isBroker(trader) == account.isEmpty();
     }
 
-    public boolean sameTermsAs(Adjustment other) {
-        return booked("", 0).tradedAt(0).equals(other.booked("", 0).tradedAt(0));
+    /** A repeat may leave out the time of the trade. */
+    public boolean sameTermsAs(Adjustment repeat) {
+        return booked("", 0)
+                .equals(repeat.booked("", 0).tradedAt(repeat.tradedMicros == 0 ? tradedMicros : repeat.tradedMicros));
     }
 
     Adjustment booked(String operator, long micros) {
