@@ -45,6 +45,9 @@ public final class LossKeeper {
     /** Such a day waits so long into the term, so that most contracts have a sure price. */
     private static final long FEEDS_NS = 2_000 * Time.MILLIS;
 
+    /** There is no gap if a leader was keeping the marks so shortly before the day. */
+    private static final long EVE_MICROS = 3 * SECOND_MICROS;
+
     /** By so long into a term, venues have repeated the results that came while the shard had no leader. */
     private static final long RESULTS_MICROS = 30 * SECOND_MICROS;
 
@@ -118,7 +121,7 @@ public final class LossKeeper {
         long daySoon;
         try {
             day = TradingDays.start(desk, term.wallMicros());
-            daySoon = TradingDays.start(desk, term.wallMicros() + LATE_MICROS);
+            daySoon = TradingDays.start(desk, term.wallMicros() + EVE_MICROS);
         } catch (DateTimeException unknownZone) {
             alert(TradingDays.whyUnknown(
                     desk, "the leader of shard " + ledger.ids().shard()));
