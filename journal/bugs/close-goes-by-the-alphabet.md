@@ -8,4 +8,6 @@
 
 **Fix.** The net position goes first, in orders that name no venue. Each later order names the venue with the best price, and a venue that has nothing to close is left out.
 
-**Test.** `PositionCommandsTest.besideAnOppositePartTheNetPositionClosesAtTheBestPrice`.
+**A fault in that fix.** A second tester held 20 on alder and −10.5 elsewhere. The net position was rounded up to 10, only 9 could fill, and `close` gave up. Beside opposite parts it is now rounded down.
+
+**Tests.** `PositionCommandsTest.besideAnOppositePartTheNetPositionClosesAtTheBestPrice` and `oppositePartsCloseThoughTheNetPositionHasAFraction`.

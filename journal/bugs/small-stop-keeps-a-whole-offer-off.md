@@ -10,4 +10,4 @@
 
 **Test.** `StopsTest.anOfferRestsWhatAClosingOneThatRestsLeaves`.
 
-**Left.** The remainder shows no reason for its wait.
+**Left.** The remainder shows no reason for its wait. A second tester found that the whole offer still waits if the stop has taken all that is held at the offer's best venue. `VenueCaps.besideStops` should give such a book 0 when another has room (`StopsTest`, marked).

@@ -21,7 +21,8 @@ import org.junit.jupiter.api.io.TempDir;
 class PositionCommandsTest {
     /** A deadline would have cedar reject a child that a slow machine sends late. */
     @RegisterExtension
-    static final TestCluster CLUSTER = new TestCluster("cluster.shards=2", "venues.cedar.finality=ordered");
+    static final TestCluster CLUSTER =
+            new TestCluster("cluster.shards=2", "venues.cedar.finality=ordered", "venues.cedar.sizeStep='0.01'");
 
     private final Terminal terminal = new Terminal(CLUSTER);
 
@@ -95,6 +96,22 @@ class PositionCommandsTest {
         assertThat(terminal.refused("close C12 --trader three"))
                 .contains(" 100 on alder", "-100 on cedar")
                 .doesNotContain("100 on birch");
+    }
+
+    @Test
+    void oppositePartsCloseThoughTheNetPositionHasAFraction() throws Exception {
+        CLUSTER.setBook("alder", "C17", "0.49 500", "");
+        CLUSTER.setBook("cedar", "C17", "", "0.52 500");
+        terminal.await("book C17", "alder 0.49");
+        terminal.await("book C17", "cedar 0.52");
+        terminal.ok("admin trader halves");
+        terminal.ok("admin adjust halves C17 alder 20 0.25 --id halves-long");
+        terminal.ok("admin adjust halves C17 cedar -10.5 0.25 --id halves-short");
+
+        terminal.ok("close C17 --trader halves");
+
+        assertThat(terminal.json("admin positions --trader halves").at("/positions/0/byVenue"))
+                .hasToString("{\"alder\":0,\"cedar\":0}");
     }
 
     @Test

@@ -95,7 +95,7 @@ public final class CloseCommand extends OrderCommands.Waiting {
         }
     }
 
-    private static boolean areOpposite(Map<String, BigDecimal> parts) {
+    static boolean areOpposite(Map<String, BigDecimal> parts) {
         return parts.values().stream().map(BigDecimal::signum).distinct().count() > 1;
     }
 

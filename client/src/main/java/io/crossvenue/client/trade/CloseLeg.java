@@ -69,7 +69,9 @@ final class CloseLeg {
                 .collect(Collectors.toSet());
         left = whole(venues.stream().map(parts::get).map(BigDecimal::abs).reduce(BigDecimal.ZERO, BigDecimal::add));
         BigDecimal all = parts.values().stream().reduce(BigDecimal.ZERO, BigDecimal::add);
-        net = whole(buys ? all.negate() : all);
+        BigDecimal held = buys ? all.negate() : all;
+        // Beside opposite parts, this side's venues may be unable to trade the net position's fraction.
+        net = CloseCommand.areOpposite(parts) ? held.longValue() : whole(held);
         long allowed = limits.get("orderSize").longValue();
         sizeMax = Math.min(allowed == 0 ? left : allowed, Sizes.whole(Terms.SIZE_MAX));
         JsonNode book = left == 0 ? MissingNode.getInstance() : orders.book();

@@ -411,6 +411,24 @@ class StopsTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "a book that has no room passes for one that has all",
+            withExceptions = AssertionError.class)
+    void anOfferRestsElsewhereIfAClosingOneHasTakenAllOfOneVenuesPart() {
+        hold("A", 100);
+        hold("B", 900);
+        Terms stop = closing(stop(Side.SELL, Outcome.YES, 4_500, 4_500));
+        shard.submit(stop.with(stop.options().withVenues(List.of("A"))));
+        fall();
+        playVenue(100);
+
+        long offer = shard.submit(TestOrders.terms(Side.SELL, 1_000, 7_000, TimeInForce.GTC));
+        playVenue(500);
+
+        assertThat(shard.order(offer).reserved()).isEqualTo(900_00);
+    }
+
+    @Test
     void aSlicedClosingOneOutlivesItsSlicesBesideACloseThatRests() {
         holdAndOffer(closing(TestOrders.terms(Side.SELL, 100, 7_000, TimeInForce.GTC)));
         ExtraTerms sliced = ExtraTerms.NONE.withStopPrice(4_500).withSliceMillis(2_000);
