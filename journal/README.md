@@ -2,10 +2,12 @@
 
 Each file records one design decision: the problem, the options that were tried with their numbers, what failed, and why one was chosen.
 A file describes the code as it was when it was written. [The manual](../README.md#documentation) describes it as it is.
-[`bugs/`](bugs) has a note for each bug that was found, with its cause and its fix.
+[`bugs/`](bugs) has a note for each bug that was found, with its cause and its fix. [What is open](open.md) lists the work that is left.
 
 ## Routing and prices
 
+- [One market](one-market.md)
+- [Closes and the net position](closes-and-the-net-position.md)
 - [The baseline](baseline.md)
 - [Time past the horizon](horizon.md)
 - [Resting orders keep their price and their place](keeping-place.md)
@@ -61,6 +63,8 @@ A file describes the code as it was when it was written. [The manual](../README.
 
 ## Replication and recovery
 
+- [The cluster's file bounds the shards](the-file-bounds-the-shards.md)
+- [Unknown means lost](unknown-means-lost.md)
 - [Elections](elections.md)
 - [Noticing a silent leader](failure-detection.md)
 - [No election on a full machine](elections-under-load.md)
@@ -103,6 +107,7 @@ A file describes the code as it was when it was written. [The manual](../README.
 
 ## The desk
 
+- [Settlements that always add up](whole-settlements.md)
 - [Where a contract's life is kept](contract-life.md)
 - [Forks and bounds of the desk](desk-forks.md)
 - [The desk's settings do not fork](desk-does-not-fork.md)
@@ -197,6 +202,7 @@ A file describes the code as it was when it was written. [The manual](../README.
 
 ## Tests, checks and the lab
 
+- [What refused 0.7.0, and the runs since](what-refused-0.7.0.md)
 - [Tests that finish](tests-that-finish.md), with [each class's time](test-times.csv)
 - [The outside check in CI](outside-check-in-ci.md)
 - [Counts guard the speed](counted-costs.md)
