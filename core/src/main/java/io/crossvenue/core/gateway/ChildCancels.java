@@ -89,11 +89,13 @@ final class ChildCancels {
     /**
      * A query about the child has just left. If the child can still arrive at any time, no cancel is ever the last that it
      * needs. One goes with such a query, but only on stuck children's share of the queries, which so bounds them.
+     * None goes once an answer has shown the child's end, which would wait for each new cancel's reply.
      */
     void asked(ChildWatch watch, boolean ofStuckShare) {
         if (watch.cancelSentNs != ChildWatch.NEVER
                 && !poller.scheduler.slowCancelsWait()
                 && !watch.acknowledged
+                && watch.heldEnd == null
                 && !watch.venueOrder.immediate()
                 && time.nowNs() - watch.cancelSentNs >= BLIND_REPEAT_NS
                 && !poller.finality.cannotArrive(watch, Long.MAX_VALUE)

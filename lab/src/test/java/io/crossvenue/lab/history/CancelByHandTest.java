@@ -94,6 +94,23 @@ class CancelByHandTest {
         assertThat(routers.liveAtVenue()).isOne();
     }
 
+    /** Where a child can arrive at any time, a cancel goes with each query until its venue has told of it. */
+    @Test
+    void aRecallEndsThoughTheChildsAcknowledgementAndTheCancelsReportAreLost() {
+        Routers routers = Routers.trading(1, Finality.NONE);
+        routers.runFor(3_000);
+        Faults allLost = Faults.NONE.with(Fault.LOST_ACK, 1).with(Fault.LOST_ANSWER, 1).with(Fault.LOST_REPORT, 1);
+        routers.play(new VenueEvent.SetFaults(allLost, 2.8));
+        routers.ask(front -> front.submit(Routers.key("resting"), Routers.RESTING));
+        routers.runFor(300);
+
+        amendThePrice(routers);
+
+        assertThat(routers.order("resting").stop()).isNull();
+        assertThat(routers.childrenAtVenue()).isEqualTo(2);
+        assertThat(routers.liveAtVenue()).isOne();
+    }
+
     private static void amendThePrice(Routers routers) {
         OrderRef order = new OrderRef.ByKey(Routers.key("resting"));
         var unused = routers.send(front -> front.amend(Routers.ANN, order, new Amendment("lower", 0, 3_900)));
