@@ -673,6 +673,22 @@ class KalshiFaultsTest {
         assertThat(routers.trade("afterwards", 10).filled()).isEqualTo(10_00);
     }
 
+    @Test
+    void aChildIsStillAskedAboutWhileTheStoresTimeCannotBeRead() {
+        AtomicBoolean failing = new AtomicBoolean();
+        reconnectThrough(answer ->
+                failing.get() && answer.contains("as_of_time") ? answer.replace("200 OK", "503 No") : answer);
+        routers.rest("resting");
+        failing.set(true);
+        routers.runFor(2_000);
+
+        routers.play(new VenueEvent.SetFaults(Faults.NONE.with(Fault.LOST_REPORT, 1), 0.3));
+        var unused = routers.send(front -> front.cancel(Routers.ANN, new OrderRef.ByKey(Routers.key("resting"))));
+        routers.runFor(10_000);
+
+        assertThat(routers.order("resting").isFinal()).isTrue();
+    }
+
     private static String withoutNewGroups(String answer) {
         return answer.contains("{\"order_group_id\"") ? answer.replaceFirst("HTTP/1.1 20.", "HTTP/1.1 503") : answer;
     }

@@ -69,7 +69,7 @@ final class AccountReads {
         }
     }
 
-    /** The same, with a time that the store has just stated. Callers share a request, but not one whose answer may be lost. */
+    /** The same, with a time that the store has just stated, if it will. Callers share a request, but not one whose answer may be lost. */
     void onceFreshlyDated(Consumer<RestAnswer> failed, Runnable then) {
         if (nowMicros() - statedAtMicros < FRESH_MICROS) {
             then.run();
@@ -80,10 +80,19 @@ final class AccountReads {
             waiting = sharers;
             waitingSinceMicros = nowMicros();
             askAsOf(
-                    answer -> drain(sharers).forEach(waiter -> waiter.failed.accept(answer)),
+                    answer -> drain(sharers).forEach(waiter -> notRenewed(waiter, answer)),
                     asOfMicros -> drain(sharers).forEach(waiter -> waiter.then.run()));
         }
         waiting.add(new Waiter(failed, then));
+    }
+
+    /** The time that the store stated earlier is still true. But a read that would pass the rate limit has to wait. */
+    private void notRenewed(Waiter waiter, RestAnswer answer) {
+        if (statedAtMicros == 0 || answer.rateLimited()) {
+            waiter.failed.accept(answer);
+        } else {
+            waiter.then.run();
+        }
     }
 
     private static List<Waiter> drain(List<Waiter> waiters) {
