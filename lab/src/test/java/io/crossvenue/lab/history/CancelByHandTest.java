@@ -99,7 +99,8 @@ class CancelByHandTest {
     void aRecallEndsThoughTheChildsAcknowledgementAndTheCancelsReportAreLost() {
         Routers routers = Routers.trading(1, Finality.NONE);
         routers.runFor(3_000);
-        Faults allLost = Faults.NONE.with(Fault.LOST_ACK, 1).with(Fault.LOST_ANSWER, 1).with(Fault.LOST_REPORT, 1);
+        Faults allLost =
+                Faults.NONE.with(Fault.LOST_ACK, 1).with(Fault.LOST_ANSWER, 1).with(Fault.LOST_REPORT, 1);
         routers.play(new VenueEvent.SetFaults(allLost, 2.8));
         routers.ask(front -> front.submit(Routers.key("resting"), Routers.RESTING));
         routers.runFor(300);

@@ -676,8 +676,8 @@ class KalshiFaultsTest {
     @Test
     void aChildIsStillAskedAboutWhileTheStoresTimeCannotBeRead() {
         AtomicBoolean failing = new AtomicBoolean();
-        reconnectThrough(answer ->
-                failing.get() && answer.contains("as_of_time") ? answer.replace("200 OK", "503 No") : answer);
+        reconnectThrough(
+                answer -> failing.get() && answer.contains("as_of_time") ? answer.replace("200 OK", "503 No") : answer);
         routers.rest("resting");
         failing.set(true);
         routers.runFor(2_000);
