@@ -6,7 +6,7 @@
 
 **Cause.** Each replica numbers its own warning by the time. A slow one's higher number reached a leader that had already logged the start.
 
-**Fix.** A warning's text now depends only on where the log ended, and the ledger ignores one with the last start's text. That hides no real start: a log that holds the last start ends after it, and a backup from before it holds no such text.
+**Fix.** A warning's last sentence depends only on where the log ended, and the ledger ignores one with the last start's. (Taking the routers' names out of the whole text failed `RebootTest`, so they are back.) That hides no real start: a log that holds the last start ends after it, and a backup from before it holds no such sentence.
 
 | Other option | Why not |
 |---|---|

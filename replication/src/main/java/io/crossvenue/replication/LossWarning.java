@@ -7,10 +7,14 @@ package io.crossvenue.replication;
  *
  * @param serial higher than that of any earlier warning of this kind, and at least the generation for the time on
  *     which the replicas' clocks agreed, so it tells when it was raised
- * @param text what happened and what may be missing, for an operator. Two warnings of an unwitnessed start have the same
- *     text only if the log ended at the same place
+ * @param text what happened and what may be missing, for an operator, in that order
  */
 public record LossWarning(Kind kind, long serial, String text) {
+    /** The last sentence. Of an unwitnessed start it says only where the log ended, so each replica's warning has the same. */
+    public String whatIsMissing() {
+        return text.substring(text.lastIndexOf(". ") + 1).strip();
+    }
+
     /** How much is known. */
     public enum Kind {
         /**

@@ -280,7 +280,9 @@ class RebootTest {
         loseEntriesBehindAStaleDeposit(true);
 
         assertThat(cluster.ledger(4).replica.lossWarnings())
-                .anyMatch(warning -> warning.text().startsWith("Routers [1, 2, 3] started with nothing to show"));
+                .anyMatch(warning -> warning.text().startsWith("Routers [1, 2, 3] started with nothing to show"))
+                .anyMatch(warning ->
+                        warning.whatIsMissing().matches("If they were .* entry \\d+ of term \\d+ is missing."));
     }
 
     /** Router 0 keeps the deposit, and is cut off while router 1 recovers. Only routers 1 to 3 get the last entries. */

@@ -99,7 +99,7 @@ public record HistoryState(
      * @param nothingRestored an operator has said that every router started on its own current data
      * @param earlierDoubtMicros orders through this time may have been lost unnamed before this start, whatever is said of it
      * @param ownListRead the venues that have listed this shard's children, but stayed unchecked for a shard that may be forgotten
-     * @param warning the text of replication's warning, which says where the log ended; null in older logs
+     * @param warning the sentence of replication's warning that says where the log ended; null in older logs
      */
     public record Restart(
             long serial,

@@ -31,7 +31,7 @@ public sealed interface HistoryCommand extends Command {
      * @param closed nor until {@link Reopened}; false in older logs
      * @param copied the leader's data folder is a copy
      * @param earlierDoubtMicros orders through this time may already have been lost unnamed; 0 in older logs
-     * @param warning replication's text, which is the same in every warning of one start; null in older logs
+     * @param warning replication's word on what is missing, which is the same in every warning of one start; null in older logs
      */
     record Restarted(
             long serial,

@@ -115,9 +115,9 @@ final class RecoveryDecision {
         return hasWorkingMajority ? kept : kept.followedBy(heard);
     }
 
-    /** The text depends only on where the log ends, so replicas that each warn of one start give the same. */
+    /** See {@link LossWarning#whatIsMissing} before changing the last sentence. */
     Optional<LossWarning> unwitnessedStart(long serial) {
-        String text = "A majority started with nothing to show that their disks were current."
+        String text = "Routers " + unproven() + " started with nothing to show that their disks were current."
                 + " If they were restored from backups, everything after " + newest + " is missing.";
         return Optional.of(new LossWarning(LossWarning.Kind.UNWITNESSED_START, serial, text))
                 .filter(warning -> mayLackEntries());
