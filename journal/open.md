@@ -6,6 +6,7 @@ The ids are those of the list of bugs at `bc7b539a8`. [Known issues](../docs/kno
 
 | Bug | What is left | Marked test |
 |---|---|---|
+| Stops | Seed 494 at `ee8443a42`: [a stop triggered on the desk's own children, which had just left](bugs/stop-triggers-on-children-that-have-left.md). It passes now only because the draws have shifted. | No |
 | Daily loss | A booking beside an empty side counts from the last mark, and can invent a breach. The redesign caused this. Undoing an earlier day's adjustment leaves its move in the loss. | Yes |
 | Daily loss | A result in a new leader's first 30 s can price a guessed opening, which hides its loss. Only read. | No |
 | GR2 | A FIX repeat with neither flag counts as new. The filter that caught most of those past 250,000 names is deleted. | No |
@@ -21,7 +22,7 @@ The ids are those of the list of bugs at `bc7b539a8`. [Known issues](../docs/kno
 
 ## Fixes that no tester has tried
 These mend what the testers of the first fixes found: `6c49e2b35`, `2f4a97bde`, `ed2446ec1` and `9935f9783` (restores); `44e94032a`, `5900a0195` and `ee8443a42` (daily loss; the last has no test in the project);
-`b74c6ee93` and `0271d8223` (`Crossvenue-Sequence`, FIX leases); `83f0e45a7` and `d7f5c73b8` (stops, listings); `92dc9e8ce` (FIX accounts, corrections); and the last changes to `ReplyJudge` and `CloseLeg`.
+`b74c6ee93` and `0271d8223` (`Crossvenue-Sequence`, FIX leases); `83f0e45a7` and `d7f5c73b8` (stops, listings); `92dc9e8ce` (FIX accounts, corrections); `84719cb4b` and `7b61d1b93` (a held end, Kalshi's time), and the last change to `CloseLeg`.
 `75d0f20a7` and `fa883cb0e` were only read. The record of clients' requests was checked against the promises only before the fixes.
 
 ## Ranks 2 and 3

@@ -17,6 +17,7 @@ These are all the runs of that part, and of the whole CI, before the commit that
 | `processes` | `a22c1ea9d` | Busy | Stopped. [No router could start](bugs/new-identity-read-as-damaged.md). |
 | `processes` | `9bce13e85` | Very busy | 274 of 276. The console's test above failed. `ReleaseIT` met routers that the stopped run had left on its ports. |
 | All | `ea012a91b` | Very busy | Failed. The disk filled up, which spoilt `lab`, `modules` and `processes`. Two failures were real: a lint warning, and `KalshiRunTest`, whose precondition rested on luck. |
+| All | `ee8443a42` | Quiet | `processes` passed. `RebootTest` failed on a warning that had lost its routers' names, and campaign seed 494 on [a false trigger](bugs/stop-triggers-on-children-that-have-left.md). |
 
 ## What the fixes cost
 `79a3f3779` has most of the fixes of rank 1. It took turns with `bc7b539a8` on a fresh machine with 32 AMD EPYC cores: `desk-peak` for 20 timed seconds, and `big-night` for 42. All twelve audits were clean, and no order was refused.
