@@ -6,7 +6,7 @@ The ids are those of the list of bugs at `bc7b539a8`. [Known issues](../docs/kno
 
 | Bug | What is left | Marked test |
 |---|---|---|
-| Stops | Seed 494 at `ee8443a42`: [a stop triggered on the desk's own children, which had just left](bugs/stop-triggers-on-children-that-have-left.md). It passes now only because the draws have shifted. | No |
+| Stops | Seed 494 at `ee8443a42`: [a stop triggered on the desk's own children, which an operator had wrongly settled by hand](bugs/stop-triggers-on-a-settled-child.md). It passes now only because the draws have shifted, so any change can bring it back in CI. | Yes |
 | Daily loss | A booking beside an empty side counts from the last mark, and can invent a breach. The redesign caused this. Undoing an earlier day's adjustment leaves its move in the loss. | Yes |
 | Daily loss | A result in a new leader's first 30 s can price a guessed opening, which hides its loss. Only read. | No |
 | GR2 | A FIX repeat with neither flag counts as new. The filter that caught most of those past 250,000 names is deleted. | No |

@@ -10,14 +10,15 @@ CI refused the work on 0.7.0 when its `processes` part failed after 418 s. Only 
 The refused work had also changed format 7 without a default: a stored count of daily loss halted every router after an upgrade. No test had a folder of `bc7b539a8`, and `GrownFoldersTest` now does.
 
 ## Runs
-These are all the runs of that part, and of the whole CI, before the commit that added this page.
+These are all the runs of that part, and of the whole CI, before this page's last change.
 
 | Run | Code | Machine | Result |
 |---|---|---|---|
 | `processes` | `a22c1ea9d` | Busy | Stopped. [No router could start](bugs/new-identity-read-as-damaged.md). |
 | `processes` | `9bce13e85` | Very busy | 274 of 276. The console's test above failed. `ReleaseIT` met routers that the stopped run had left on its ports. |
 | All | `ea012a91b` | Very busy | Failed. The disk filled up, which spoilt `lab`, `modules` and `processes`. Two failures were real: a lint warning, and `KalshiRunTest`, whose precondition rested on luck. |
-| All | `ee8443a42` | Quiet | `processes` passed. `RebootTest` failed on a warning that had lost its routers' names, and campaign seed 494 on [a false trigger](bugs/stop-triggers-on-children-that-have-left.md). |
+| All | `ee8443a42` | Quiet | `processes` passed. `RebootTest` failed on a warning that had lost its routers' names, and campaign seed 494 on [a false trigger](bugs/stop-triggers-on-a-settled-child.md). |
+| All | `bbb947f93` | Quiet | Stopped after two minutes, to correct the note on that seed. |
 
 ## What the fixes cost
 `79a3f3779` has most of the fixes of rank 1. It took turns with `bc7b539a8` on a fresh machine with 32 AMD EPYC cores: `desk-peak` for 20 timed seconds, and `big-night` for 42. All twelve audits were clean, and no order was refused.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossvenue.core.Fees;
+import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Finality;
@@ -28,12 +29,14 @@ import io.crossvenue.core.venue.Guarantees;
 import io.crossvenue.core.venue.VenueReport;
 import io.crossvenue.core.venue.VenueReport.Trouble;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Neither the desk's orders nor its customers' pass for the market, whoever leads. Venue A tells accounts apart. Stops sell at 0.45. */
 class OneMarketTest {
@@ -130,6 +133,23 @@ class OneMarketTest {
 
         colleagueBids(5_000);
         a.reports(ChildState.WORKING, 0);
+
+        assertWaits(stop);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a settled child leaves the desk's books at once", withExceptions = AssertionError.class)
+    void aChildThatWasSettledByHandAndLivesOnTriggersNothing() {
+        long colleague = colleagueBids(4_000);
+        long stop = shard.submit(stop(3_000));
+        runFeeds(11_000);
+        List<Optional<Refusal>> outcome = shard.settle(colleague, false);
+        runFeeds(12_000);
+        outcome.get(0).ifPresent(refusal -> {
+            throw refusal;
+        });
+
+        bid(a, 4_000, 100);
 
         assertWaits(stop);
     }
